@@ -52,8 +52,6 @@ that earlier entries use. These recur everywhere:
 | [Range digests](range-digests.md) | How a restarted replica finds what it missed without reading its whole index |
 | [Rolled-back drives](rolled-back-drives.md) | Surviving a drive that lost its last writes, and when one replica may serve alone |
 | [Two rolled-back drives](two-rolled-back-drives.md) | Detecting that two replicas lost the same writes, and recovering them from the third |
-| [Moved chunks](moved-chunks.md) | How logs and a dead writer's files go on while a chain is down to one copy |
-| [Settled files](settled-files.md) | What a chain may serve after a power cut, before all its drives are back |
 | [Data in doubt](data-in-doubt.md) | Giving an error for the bytes that a trusted copy or a restore may have wrong, and only for those |
 
 ## Leaders and failover
@@ -90,7 +88,6 @@ that earlier entries use. These recur everywhere:
 | [Several interfaces](several-interfaces.md) | Using all of a server's network interfaces, and surviving the loss of an extra one |
 | [Full links](full-links.md) | Keeping packet loss on saturated links from evicting healthy servers |
 | [Faulty parts](faulty-parts.md) | One rule for detecting and replacing hung drives, lossy links and partitioned servers |
-| [Poor links](poor-links.md) | Pacing a host's chunks, so that a late call can go around one poor link among saturated ones |
 | [Lossy links](lossy-links.md) | Telling a lossy link from a saturated one by its share of TCP retransmissions |
 | [Large writes that stall](lost-segments.md) | Three timeouts that turned one lost packet into a long stall |
 | [Relayed writes](relayed-writes.md) | Keeping a host that reaches no storage server from blocking other hosts |
@@ -101,19 +98,13 @@ that earlier entries use. These recur everywhere:
 |---|---|
 | [Meta's leases](meta-leases.md) | How clients cache metadata that is never stale, and six bugs that a simulation found |
 | [Meta's log](meta-log.md) | Storing a volume in etcd as a log, so that a standby is always ready |
-| [Packs](log-packs.md) | Moving a volume's older log from etcd to chains, so that memory alone limits its size |
 | [The supervisor](supervisor.md) | Keeping a mount alive when its process dies or is upgraded, and answering the requests that were in flight |
 | [What a successor must know about the kernel](kernel-state.md) | Keeping FUSE nodes, cached sizes and mapped pages right when the serving process is replaced |
-| [Killing a caller during an outage](abandoned-calls.md) | How a change that has been sent is kept from landing after its process has gone |
-| [Hosts that keep failing and returning](returning-hosts.md) | Why being heard once does not renew a lease for which others wait |
 | [Taking over a dead process's session](takeovers.md) | Keeping a restarted mount's files and locks, and reporting the writes that died |
 | [A volume at scale](meta-scale.md) | Failover time and opens a second with ten million files and 3,000 clients |
 | [Small operations](small-operations.md) | Faster creates and `stat` calls, through fewer round trips, syncs and wake-ups |
 | [Small files](small-files.md) | Creating a small file in two durable steps instead of three |
-| [Small changes](small-changes.md) | Witnesses that work beside the store, and fewer commits for each small file |
 | [Paths](path-requests.md) | Why the kernel may not cache names or attributes, and what we saved without that |
-| [A lone caller's core](same-core.md) | Small FUSE requests in 16 µs, by waking no other core |
-| [Tree leases](tree-leases.md) | Opening the files of an unchanging directory with no call to meta and no hold |
 | [Room](room.md) | Refusing a write on a full cluster before it is buffered |
 | [Quotas](quotas.md) | Enforcing a quota without discarding buffered writes, and keeping etcd from filling |
 
@@ -132,8 +123,6 @@ that earlier entries use. These recur everywhere:
 | Entry | Subject |
 |---|---|
 | [Large reads](large-reads.md) | Throughput from memory, and why each chunk is cached on only one replica |
-| [Leaner reads](leaner-reads.md) | What a server and a host still spend on a read, and read-ahead that waits in the socket |
-| [Crowds](crowds.md) | Using all servers when all hosts read one file in step |
 | [The server's cache](server-cache.md) | Sending from the drive without copying, and caching only what is read often |
 | [The host's cache](host-cache.md) | One cache for all of a host's processes, with read-ahead that learns how far to go |
 | [What limits small calls and mappings](loader-bottlenecks.md) | A profile of the two slow access patterns, and the changes that we tried |
@@ -148,9 +137,6 @@ that earlier entries use. These recur everywhere:
 |---|---|
 | [Write-behind](write-behind.md) | Buffering writes so that no reader sees half of one |
 | [Large writes](large-writes.md) | Halving a checkpoint's CPU cost, and a stalled disk that looked like a partition |
-| [A checkpoint's profile](checkpoint-profile.md) | Why a checkpoint left half of the cores idle, and what its processor time is spent on |
-| [Lent writes and cut-through](lent-writes.md) | Writes without copies into sockets, forwarded as they arrive, and why a checkpoint to one file was slow |
-| [Short appends](short-appends.md) | A synced line writes 15 KiB to each drive, in place of 72 |
 | [A checkpoint's cost](checkpoint-cost.md) | Further CPU savings, and failed attempts to speed up 64 KiB writes |
 | [Dropped writes](dropped-writes.md) | Making sure that the next sync reports lost buffered writes |
 
@@ -161,7 +147,6 @@ that earlier entries use. These recur everywhere:
 | [Shared files](shared-files.md) | Growing and truncating a shared file without exposing part of a write |
 | [Range leases](range-leases.md) | Letting many hosts buffer their slices of one checkpoint file |
 | [Ordered appends](ordered-appends.md) | Appends that return before they reach a disk, yet survive a leader's death |
-| [Quick logs](quick-logs.md) | Small writes that are cheap beside other hosts, and durable soon |
 | [Large appends](large-appends.md) | Sending large records straight to storage, with no hole if an appender dies |
 | [Appends behind a checkpoint](appends-on-full-links.md) | Keeping appends moving while a checkpoint saturates every link |
 
@@ -173,7 +158,6 @@ that earlier entries use. These recur everywhere:
 | [The size that the kernel remembers](remembered-size.md) | A stale `stat` on Linux 7.3, and a `chmod` that another host ignored |
 | [Unmarked appends](unmarked-appends.md) | The first defence against `RWF_APPEND` overwriting other hosts' records |
 | [Ambiguous writes and truncates](ambiguous-writes.md) | Its replacement, which also works in containers |
-| [FUSE over io_uring](io-uring.md) | A queue for each core, and what crashes, upgrades and the order of requests need there |
 | [Split calls](split-calls.md) | Keeping chunks atomic and appends whole when the kernel splits a call |
 | [Truncating opens](truncating-opens.md) | Why the kernel, and not the mount, truncates for `O_TRUNC` |
 | [Moved directories](moved-directories.md) | Avoiding `ESTALE` after another host moves a directory |
@@ -187,10 +171,8 @@ that earlier entries use. These recur everywhere:
 | Entry | Subject |
 |---|---|
 | [Page invalidation](page-invalidation.md) | When a mapping's pages are dropped, so that it sees other hosts' writes |
-| [Served mappings](served-mappings.md) | Taking page faults out of FUSE, with pages that the mount can still take back |
 | [The lease for pages](leased-pages.md) | Why another host's write waits until a mapping's pages have been dropped, and what that costs |
 | [Following a file's size](followed-sizes.md) | Why a write that extends a file waits for the hosts that read it, and what that costs |
-| [Readers that hold up no writer](inflated-sizes.md) | Why the readers of a growing file keep too large a size, and the calls that need the true one |
 | [Controlling the kernel's size](settled-sizes.md) | Settles and voided replies, in place of a model of every size that the kernel might have |
 | [The cost of the fixes](cost-of-the-fixes.md) | The training job before and after the bug fixes |
 | [Mapped reads](mapped-reads.md) | Keeping pages across `open`, and fitting read-ahead to each file |
@@ -232,7 +214,6 @@ that earlier entries use. These recur everywhere:
 | Entry | Subject |
 |---|---|
 | [The simulator](simulator.md) | The production protocol under simulated faults that a seed replays |
-| [The simulator of files](file-simulator.md) | The production client and meta on a virtual clock, in place of an imitation of the client |
 | [The lab](lab.md) | A cluster on one machine whose processes can be killed, frozen and partitioned |
 | [Chaos](chaos.md) | Checking every promise at the system call while faults are injected |
 | [Crashing mounts under chaos](crash-testing.md) | Which errors the crash of a serving process may excuse, and what the runs found |
@@ -245,13 +226,6 @@ that earlier entries use. These recur everywhere:
 | [The test harnesses](harnesses.md) | Keeping test tools out of the production binary |
 | [The test pool](test-pool.md) | Building first, and giving each test cores of its own |
 | [Starting 3,000 clients](fleet-start.md) | Four loops in which overload made more load |
-| [One request for each drive](requests-for-each-drive.md) | Deletions, fences and listings in groups |
-| [Three million open files](claims-in-bulk.md) | Taking readers' claims in bulk after a meta failover |
-| [Four times the fleet](four-times-the-fleet.md) | What stand-ins for 1,000 servers found in the manager |
-| [Names, interfaces and reboots](real-networks.md) | Four things that labs had hidden |
-| [Reads through a preloaded library](preloaded-reads.md) | A small shared window, and why its bell is a read and no `ioctl` |
-| [Reads that stop at the memory's bandwidth](memory-crossings.md) | Counting each byte's crossings of the memory bus, and saving two of ten |
 | [The processor time of `make test`](test-time.md) | Where the time goes, and which compiler settings reduce it |
 | [Subdirectories, containers and the package](containers-and-package.md) | Mounting a directory by its inode, and what installing a package may restart |
-| [Leases through outages](leases-through-outages.md) | Promises between members, and extensions through two chains |
 | [Bugs found](bugs-found.md) | Each bug with its cause, its fix and its regression test |

@@ -83,8 +83,6 @@ slow down. But their links are filled by other servers' forwards, and the end mo
 
 ## What is left
 
-[Hosts have since been paced](poor-links.md), and the rule of one write after a batch has gone. The runs above have not been repeated.
-
 - By default the wait is still 13 to 24 s. A priority in the network, or forwarding a batch while it still arrives, could shorten it at no cost to the checkpoint. Neither is built.
 - With eight hosts on each mount, about one append call in a hundred waits for seconds too, which it did not with a mount for each host. We have not found why.
 - The limit has been measured on one machine only, and only at 80 Mbit/s.

@@ -34,9 +34,9 @@ wait up to 10.5 s.
 
 ## The simulation
 
-[The simulator of files](file-simulator.md) has since replaced this one, which ran the production volume and log against minimal clients, under
+`SEEDS=100000 cargo test --release -p catena-meta simulation` runs the production volume and log against minimal clients, under
 reordered, doubled and lost messages, frozen clients, leaders that die mid-commit and chunk writes that land late. After each step
-it compared all that any client may believe with what is durable. The 41 hand-written scenarios passed at their first run. The
+it compares all that any client may believe with what is durable. The 41 hand-written scenarios passed at their first run. The
 simulation then found these, each of which now has a scenario too:
 
 | Seeds that failed | Bug |

@@ -6,7 +6,7 @@ writer keeps the record until it is durable. If the leader dies, the writers han
 call that asks for the file's size waits until earlier records are durable. In three runs on one disk, two mounts made
 5,726 to 5,955 appends a second, and 64 mounts over 60,000. The last section fixes a bug in this design, in which an
 overwrite could reach the disk before an earlier append. Records of 512 KiB or more now take
-[a different path](large-appends.md). Appends from several hosts [waited for the drives again](bugs/appenders-sync-hid-lost-appends.md) in one release, and [no longer do](quick-logs.md).
+[a different path](large-appends.md). Appends from several hosts now [wait for the drives again](bugs/appenders-sync-hid-lost-appends.md), unless those are late.
 
 **Problem.** A shared append returned once it was on three drives and in meta's log. Two writers made 349 a second, where MooseFS
 makes 2,764. Worse, the kernel lets one append at a time through each mount, so beside a checkpoint on one disk, a few slow syncs in a row

@@ -6,7 +6,7 @@ let it cache them, and found none: a FUSE timeout starts at a moment that the mo
 the lease. Instead we removed two of the three round trips to the metadata service from each removal, and some thread
 wake-ups from each open. The aim was to halve the time of four real programs, and **we missed it**: in three runs on a
 busy machine, ImageFolder's second epoch fell by a quarter, and the others did not measurably change. A later prototype
-that served each request on its caller's core gained too little, and was removed. [A third attempt](same-core.md) succeeded.
+that served each request on its caller's core gained too little, and was removed.
 
 ## Where the time goes
 

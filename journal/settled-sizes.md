@@ -20,16 +20,7 @@ The kernel always applies the answer, and the call returns only after the kernel
 | Does an unanswered write hold the inode lock? | If it ends past the present size; if it ends past every size since the last settle that found no write in flight | The second. The model refutes the first in three calls: an asynchronous overwrite, a truncate that overtakes it, and a raise that the late truncate undoes. |
 | Where is the last page dropped, so that stores past the end vanish? | In the raise; before this host's call changes the file | Before the change. A raise can come during a truncate, which holds up the drop's write-back, or in a read of that very page. Another host's growth has dropped all pages anyway. |
 | How does a cut-off host keep `sendfile` from ending early? | It *inflates* the size to 2^62, 1.5 s before its lease ends | It holds the inode lock meanwhile only if the file has an appender, whose position would be 2^62. Calls behind that lock cannot be killed, and `close` is one. |
-
-## The supervisor's part
-
-A serving process that is frozen, or keeps crashing, inflates nothing. The supervisor does it, from a list in shared memory that passes from each process to the next (`mount/src/fuse/followed_nodes.rs`).
-
-| Question | Options | Choice |
-|---|---|---|
-| The process may have frozen just before it answered an `lseek`, which would give 2^62, or a `chmod`, which would undo the inflation | Kill the process; fail every such request in the slots; order the two with one word | One word. Killing drops unsynced writes, and a failed truncate could still take effect. The process claims the word when its answer is ready, and the supervisor fails only that request. |
-| When, in a crash loop? | At each crash; when the last healthy process's lease would end | The second. A successor moves the deadline only once it has caught up, so one crash costs nothing. |
-| An append takes its position from the inflated size | Hold the inode lock, as a cut-off process does; refuse the append | Fail it, but only under a lock: refusing every such append failed the chaos test's logs. To open the file, the supervisor would need an answer from the frozen process. |
+| Should the supervisor inflate for a frozen serving process? | | Not built. The process may have frozen just before it answered an `lseek`, which would then give 2^62. |
 
 ## What failed
 

@@ -58,7 +58,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No manager is the leader. No failed server is replaced, and after an hour all reads and writes wait"
+          summary: "No manager is the leader. Storage servers refuse requests, so all reads and writes wait"
           runbook: /usr/share/doc/catena/docs/monitoring.md#catenanomanagerleads
 
       - alert: CatenaNoMetaLeads

@@ -7,28 +7,35 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [A host may cache old bytes just after a rollback](host-can-cache-old-bytes-after-a-rollback.md) | wrong answer |
-| [A chunk that has moved off a trusted chain is not put in doubt later](moved-chunk-escapes-a-later-doubt.md) | wrong answer |
-| [A firewall's rejection counts as proof that a server has stopped](rejected-connection-counts-as-a-stopped-server.md) | wrong answer |
-| [A read waited after an older copy had been trusted](read-waited-after-trusting-an-older-copy.md) | hang |
+| [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
+| [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [A mount that crashes while the managers are down loses its locks](crash-without-managers-loses-locks.md) | broken promise |
-| [An appender that is frozen through a failover hears once of a loss that did not happen](frozen-appender-hears-of-a-loss-once.md) | broken promise |
+| [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
+| [A split read can end early when the mount's process is replaced](split-read-ends-early-at-a-takeover.md) | broken promise |
 | [A stalled asynchronous read gives `EINTR` because its process maps another file](stalled-asynchronous-read-is-refused.md) | broken promise |
+| [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
 | [A truncated file is needlessly in doubt](truncated-file-is-needlessly-in-doubt.md) | broken promise |
 
 ## Partly fixed
 
 | Bug | Kind |
 |---|---|
-| [A file's only writer got a position past 2^62](only-writer-got-the-inflated-position.md) | wrong answer |
-| [A host that both reads and appends to a file holds up its other writers](appender-that-reads-holds-up-a-log.md) | hang or crash |
+| [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
+| [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
+| [An `RWF_NOAPPEND` write is appended](noappend-write-is-appended.md) | wrong answer |
+| [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
+| [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
+| [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
+| [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
+| [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
 | [Processes that wait for each other's `fcntl` locks never get `EDEADLK`](lock-deadlocks-go-undetected.md) | hang |
 | [The manager fell behind its requests when a rack died](manager-fell-behind-when-a-rack-died.md) | hang or crash |
 | [A read never returned while its file was often touched or reopened](read-starved-by-recalls.md) | hang or crash |
 | [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
+| [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Truncates of a file that other hosts map can stall all its calls](truncate-held-up-other-hosts.md) | hang or crash |
 | [Some waiting callers cannot be killed](waiting-callers-cannot-be-killed.md) | hang or crash |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |
@@ -44,16 +51,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
 | [A mapping can stay stale on a host whose mount is frozen or dead](mapping-stays-stale-on-a-cut-off-host.md) | wrong answer |
-| [An `RWF_NOAPPEND` write is appended](noappend-write-is-appended.md) | wrong answer |
-| [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
-| [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
-| [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [Before Linux 6.6, every shared mapping fails with `ENODEV`](shared-mappings-fail-before-linux-6-6.md) | broken promise |
 | [Valid calls fail although nothing has failed](valid-calls-fail-with-no-fault.md) | broken promise |
 
@@ -63,7 +65,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [Python: an exit can leave an unclosed compressed file unreadable](python-exit-leaves-a-compressed-file-unended.md) | lost data |
 | [One `sendfile` or `splice` returns two versions of a chunk](sendfile-mixes-two-writes.md) | wrong answer |
-| [`sendfile`, buffered io_uring and long asynchronous vectors are atomic only piece by piece](some-calls-are-split-on-any-disk.md) | wrong answer |
 
 ## Fixed
 
@@ -104,7 +105,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A hidden caller's `RWF_APPEND` write landed in the wrong place](hidden-append-landed-in-the-wrong-place.md) | lost data |
 | [A host that only had a file open cost a cut-off writer its unsynced writes](idle-follower-took-a-cut-off-hosts-writes.md) | lost data |
 | [The kernel zeroed another host's later write in a mapped page](kernel-zeroed-another-hosts-later-write.md) | lost data |
-| [Over io_uring, a repeated `fsync` could confirm stores that a crash had lost](killed-ring-hid-a-write-back.md) | lost data |
 | [A killed process's write landed over a later, synced write](killed-writers-change-lands-late.md) | lost data |
 | [With one etcd member left, the guide discarded it for a backup](last-etcd-member-was-discarded.md) | lost data |
 | [A late reply to `stat` cut off stores to a file that had grown again](late-stat-cut-off-stores.md) | lost data |
@@ -114,9 +114,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A log that was appended to in bursts outgrew its message, and could not be read](log-outgrew-its-message.md) | lost data |
 | [One lost write to an index served old data, or aborted the server](lost-index-write-served-old-data.md) | lost data |
 | [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |
-| [Moving a chunk cost its chain the heirs](move-cost-a-chain-its-heirs.md) | lost data |
 | [A move left both of a chain's copies on one server](move-left-both-copies-on-one-server.md) | lost data |
-| [A neighbour's new lock let a former holder's truncate through](neighbours-lock-admits-a-late-truncate.md) | lost data |
 | [A change of manager after a power cut let meta serve an old copy of etcd](new-manager-ends-metas-wait-for-witnesses.md) | lost data |
 | [A new size made the kernel zero another host's bytes in a mapped page](new-size-zeroed-another-hosts-bytes-in-a-page.md) | lost data |
 | [Drives that lost their last writes lost the whole file system](old-copies-lost-every-chain.md) | lost data |
@@ -185,35 +183,27 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One create was applied twice](create-is-applied-twice.md) | wrong answer |
 | [A dead heir's unfinished write replaced an absentee's merged one](dead-heirs-write-replaced-a-merged-one.md) | wrong answer |
 | [A drive that was restored twice passed as proven, and served old data](drive-restored-twice-passed-as-proven.md) | wrong answer |
-| [A failed write appeared after a `stat` had shown that it took no effect](failed-extension-appeared-after-a-stat.md) | wrong answer |
-| [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
 | [A create on a host that was frozen past its lease took effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
 | [fsck found no damage in a file whose lost bytes gave an error](fsck-missed-the-lost-end-of-a-chunk.md) | wrong answer |
 | [fsspec moved a directory into its new name, if both names ended with a slash](fsspec-moved-a-directory-into-its-new-name.md) | wrong answer |
 | [A hidden caller's append gave `EINTR` at SIGTERM, and took effect](hidden-append-took-effect-after-eintr.md) | wrong answer |
 | [A hidden caller can race with a refusal or a truncate](hidden-caller-races-with-a-refusal-or-a-truncate.md) | wrong answer |
-| [A creator that waited for a core could take back a later size](late-creator-took-a-size-back.md) | wrong answer |
 | [The last part of a refused append was stored](late-part-of-a-refused-append-was-stored.md) | wrong answer |
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
 | [Restoring a later backup gave snapshots with wrong bytes](later-backups-snapshot-had-wrong-bytes.md) | wrong answer |
 | [A link to an open file gave `ENOENT` although the file had a name](link-of-a-descriptor-failed-after-a-race.md) | wrong answer |
 | [`abandon` said that no file was affected when it could not ask a volume](lists-of-files-omitted-a-volume.md) | wrong answer |
-| [A load from a mapping gave `SIGBUS` beside a truncate that extended the file](load-failed-beside-a-growing-truncate.md) | wrong answer |
-| [A load inside a file gave `SIGBUS` while two hosts kept truncating it](load-failed-beside-two-hosts-truncates.md) | wrong answer |
 | [A lock outlived its `close`](lock-outlives-its-close.md) | wrong answer |
 | [A shared log skipped records in the middle of one writer's sequence](log-skipped-records.md) | wrong answer |
 | [A long asynchronous append was stored out of order](long-append-was-stored-out-of-order.md) | wrong answer |
 | [Calls that the kernel split tore chunks and interleaved appends](long-calls-are-split.md) | wrong answer |
-| [A long append through the library was split](long-library-append-was-split.md) | wrong answer |
 | [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
-| [`lseek` to the end could give the inflated size](lseek-gave-the-inflated-size.md) | wrong answer |
 | [A mapping can show bytes that its own host's `read` has already seen changed, while that change is stalled](mapping-lags-behind-a-punch-in-progress.md) | wrong answer |
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |
 | [A repair took an old block that only had the same checksum](old-block-with-the-same-checksum-was-served.md) | wrong answer |
-| [An append that another host's had overtaken lay past its own host's remembered size](overtaken-append-was-hidden-from-its-host.md) | wrong answer |
 | [A follower's own write kept it from raising the remembered size](own-write-hid-another-hosts-growth.md) | wrong answer |
 | [A file's owner counted too few blocks after `fallocate`](owner-counted-too-few-blocks.md) | wrong answer |
 | [A punch on full drives gave `ENOTCONN`](punch-gave-enotconn-on-full-drives.md) | wrong answer |
@@ -226,9 +216,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A refusal made an append of a repeated `RWF_NOAPPEND` write](refusal-made-an-append-of-a-noappend-write.md) | wrong answer |
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
 | [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
-| [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
-| [A restore missed a write into a gap that was newer than the writer's lease](restore-missed-a-write-into-a-new-gap.md) | wrong answer |
-| [A restore missed a write into a gap that the file's owner had made](restore-missed-an-owners-write-into-a-gap.md) | wrong answer |
 | [A restore did not notice a truncation once the file had grown again](restore-misses-a-truncation-that-was-written-over.md) | wrong answer |
 | [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
 | [A restored chain table trusted a drive that was reopened while the table was lost](restored-table-trusted-a-reopened-drive.md) | wrong answer |
@@ -236,27 +223,22 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`lseek` to the end gave the size from before another host's truncate](seek-to-the-end-gave-an-old-size.md) | wrong answer |
 | [A size that another host had seen disappeared](seen-size-disappears.md) | wrong answer |
 | [`sendfile` and `splice` gave zeros past the end with no second caller](sendfile-gave-zeros-with-no-second-caller.md) | wrong answer |
-| [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
 | [`sendfile` and `splice` give zeros past the end of a file](sendfile-gives-zeros-past-the-end.md) | wrong answer |
 | [Overwrites of a shared file changed neither `mtime` nor `ctime`](shared-overwrites-leave-the-times-unchanged.md) | wrong answer |
 | [The size of another host's slice outlasted this host's truncate](size-of-a-slice-undid-a-truncate.md) | wrong answer |
 | [The remembered size was raised before a starved truncate had lowered it](size-raised-before-a-starved-truncate.md) | wrong answer |
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
-| [An append that outlasted its lease was not announced to a new follower](slow-append-was-not-announced.md) | wrong answer |
 | [A slow raise of the remembered size could hide a smaller size that the kernel had learned since](slow-raise-hid-a-smaller-size.md) | wrong answer |
 | [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
 | [A `stat` gave the old size while a growing truncate's caller waited for a core](stat-misses-an-answered-truncate.md) | wrong answer |
 | [`stat` showed a size in the middle of a write](stat-shows-a-size-inside-a-write.md) | wrong answer |
-| [A `stat` could undo the inflation of a remembered size](stat-undid-an-inflation.md) | wrong answer |
 | [The status says healthy during an outage, and overstates the free space](status-understates-trouble.md) | wrong answer |
 | [A store past the end of a file survived its growth](store-past-the-end-survives-growth.md) | wrong answer |
-| [The supervisor's inflation could overtake the answer to an `lseek`](supervisor-can-overtake-an-lseek.md) | wrong answer |
 | [After `catena trust`, a synced overwrite read as its old bytes](synced-overwrite-read-as-old-bytes-after-trust.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
 | [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
 | [An heir that had yet to be compared replaced an absentee's merged write](uncompared-heir-replaced-a-merged-write.md) | wrong answer |
 | [An unreadable block was read as zeros, if its data had their checksum](unreadable-block-was-read-as-zeros.md) | wrong answer |
-| [Split calls of 32-bit programs, and those that met a full queue, were atomic only request by request](unseen-calls-are-split.md) | wrong answer |
 | [An inspected caller's `RWF_NOAPPEND` write was appended if its thread kept waking](waking-thread-passed-for-an-appender.md) | wrong answer |
 | [A write gave `EINTR` at SIGTERM, and took effect](write-takes-effect-after-eintr-at-sigterm.md) | wrong answer |
 | [A writer was not told of a restore](writer-was-not-told-of-a-restore.md) | wrong answer |
@@ -330,7 +312,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drive that hung while it was opened stopped its server's heartbeat](hung-drive-stopped-its-servers-heartbeat.md) | hang or crash |
 | [A chain's only member lost its heirs although its drive hung](hung-member-lost-its-heirs.md) | hang or crash |
 | [Killing a mount while it followed a directory's move hung its callers](killed-mount-hangs-while-it-follows-a-move.md) | hang or crash |
-| [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
 | [A killed write waited for its host's other writes](killed-write-waited-for-its-hosts-other-writes.md) | hang or crash |
 | [A log without pages aborted the server](log-without-pages-aborted-the-server.md) | hang or crash |
 | [On a busy machine, a queue of 2,000 waiters for a lock all but stopped](long-lock-queue-stops-moving.md) | hang or crash |
@@ -340,7 +321,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`mmap` and `pwrite` of one file in two threads deadlock](mmap-and-pwrite-deadlock.md) | hang or crash |
 | [Moving a drive, as documented, locks out the server that gets it](moved-drive-locks-out-its-new-server.md) | hang or crash |
 | [One `msync` blocked other files' page faults and lock releases](msync-blocks-other-files.md) | hang or crash |
-| [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
 | [Mappings and backups failed in a cluster that was half upgraded](new-requests-failed-in-a-half-upgraded-cluster.md) | hang or crash |
 | [Another host's page reads starved a write that extended the file](page-reads-starved-a-growing-write.md) | hang or crash |
 | [A panic could hang the mount for good](panic-hangs-the-mount.md) | hang or crash |
@@ -385,11 +365,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Writes to a mapped file that another host renamed deadlocked the mount](writes-to-a-renamed-mapped-file-deadlock.md) | hang or crash |
 | [A standby that had been frozen started a second serving process](frozen-standby-started-a-second-serving-process.md) | crash |
 | [A killed supervisor failed every job on its host](killed-supervisor-failed-its-hosts-jobs.md) | crash |
-| [In a container, a lab with etcd did not start, and killed its caller](lab-killed-its-caller-in-a-container.md) | crash |
-| [A mount ended if its serving process was killed just after it had started](mount-ended-if-killed-just-after-starting.md) | crash |
 | [A supervisor that was killed during `catena remount` ended the mount](supervisor-killed-in-a-handover-ended-the-mount.md) | crash |
 | [A supervisor that was killed while it restarted a serving process ended the mount](supervisor-killed-in-a-restart-ended-the-mount.md) | crash |
-| [After a meta failover, an append returned with one copy although another host had the file open for writing](append-had-one-copy-before-a-writer-rejoined.md) | broken promise |
 | [A bad sector ended a drive's log, and the server said nothing](bad-sector-ended-the-log-in-silence.md) | broken promise |
 | [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
@@ -397,8 +374,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A host's checkpoint crowded appends out of a slow network](checkpoint-crowds-out-appends.md) | broken promise |
 | [Checks excused wrong answers, or skipped themselves](checks-excused-wrong-answers.md) | broken promise |
 | [CI never ran the Python package's tests or the confined mounts'](ci-skipped-python-and-confined-mounts.md) | broken promise |
-| [A chunk that meta was copying escaped a rollback's doubt](copy-in-flight-escaped-a-doubt.md) | broken promise |
-| [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
 | [A lost block could not be overwritten after a truncate into it](cut-lost-block-cannot-be-overwritten.md) | broken promise |
 | [A drive with a damaged index could be reported as failed](damaged-index-was-reported-as-failed.md) | other |
 | [A dead appender made a log's writers wait for the drives for an hour](dead-appender-slowed-a-log-for-an-hour.md) | broken promise |
@@ -413,7 +388,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
 | [A graft silently ended the snapshot schedule above it](graft-ended-a-snapshot-schedule.md) | broken promise |
 | [The guard left a mount whose supervisor was killed during an upgrade](guard-left-a-mount-that-was-being-upgraded.md) | broken promise |
-| [A handover just before a failover could report a loss that did not happen](handover-before-a-failover-reports-a-loss.md) | broken promise |
 | [An upgrade of a busy mount waited for the mount's own request](handover-waited-for-its-own-request.md) | broken promise |
 | [A hidden caller's second truncate within a second failed](hidden-caller-cannot-truncate-twice.md) | broken promise |
 | [A host that keeps failing held up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
@@ -422,7 +396,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A joiner gave up when a write met a slow background copy](joiner-gave-up-for-a-background-copy.md) | broken promise |
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |
 | [The last drop of mapped pages made an upgrade stop all calls for a second](last-drop-stalls-an-upgrade.md) | broken promise |
-| [A passing fault stopped a log for good](log-failed-for-good-after-a-pause.md) | needless error |
 | [The loss of one of three racks stalls calls for 5 s, not 3](loss-of-one-rack-stalls-five-seconds.md) | broken promise |
 | [A lost block failed the writes around it](lost-block-failed-the-writes-around-it.md) | broken promise |
 | [A lost block in a file's last chunk blocked the whole file](lost-last-block-blocked-the-whole-file.md) | broken promise |
@@ -432,14 +405,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |
 | [A mount that was started on `.`, or through a link, could not reach its own files](mount-could-not-reach-itself.md) | broken promise |
 | [A mount that an earlier build had started with `--syncfs` could not be upgraded](mount-with-syncfs-could-not-be-upgraded.md) | broken promise |
-| [A chunk that meta was creating escaped a rollback's doubt](new-chunk-escaped-a-doubt.md) | broken promise |
 | [`open` gave `ESTALE` after another host had renamed the file and moved its directory](open-after-a-failed-move-gave-estale.md) | broken promise |
 | [An `open` waited a second after its own host had made the file longer](open-waited-after-its-own-hosts-truncate.md) | broken promise |
 | [An overwrite waited for a frozen host that only had the file open](overwrite-waited-for-a-frozen-follower.md) | broken promise |
-| [After a meta failover, an owner buffered writes although another host had the file open for writing](owner-buffered-before-a-writer-rejoined.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
 | [The Python package refused some contiguous buffers, and the move of a link](package-refused-some-buffers-and-a-move.md) | broken promise |
-| [A punch gave `EBUSY` after another host had died](punch-gave-ebusy-after-a-writer-died.md) | broken promise |
 | [Python: an exit by Ctrl-C skipped the flush](python-exit-by-ctrl-c-skipped-the-flush.md) | broken promise |
 | [Python: a forked child could not choose its temporary directory](python-fork-fixed-the-temporary-directory.md) | broken promise |
 | [Python: fsspec ignored `read_proxy`](python-fsspec-ignored-read-proxy.md) | broken promise |
@@ -455,7 +425,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Removing the package kept etcd from starting](removing-the-package-kept-etcd-from-starting.md) | broken promise |
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |
 | [A restore did not list files that were already in doubt](restore-omitted-files-already-in-doubt.md) | broken promise |
-| [A drive that has been resynced can still count as an old copy](resynced-drive-still-counts-as-an-old-copy.md) | broken promise |
 | [An ordinary append through io_uring was refused](ring-append-was-refused.md) | broken promise |
 | [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
 | [A schedule deletes a snapshot after `--stop` has returned](schedule-deletes-a-snapshot-after-it-is-stopped.md) | broken promise |
@@ -466,11 +435,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A signal interrupted an unlock](signal-interrupted-an-unlock.md) | broken promise |
 | [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
 | [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |
-| [A small append beside other writers was lost with its host, if it followed that host's unfinished large one](small-append-was-lost-behind-a-large-one.md) | broken promise |
 | [A snapshot of many truncated files held up the whole volume's appends](snapshot-of-truncated-files-stalls-the-volume.md) | broken promise |
-| [A split read can end early when the mount's process is replaced](split-read-ends-early-at-a-takeover.md) | broken promise |
 | [A meta leader that stalled for a second began the wait for a dead host again](stalled-leader-restarted-every-silence.md) | broken promise |
-| [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
 | [After an upgrade or a crash, asynchronous overwrites kept giving `EINTR`](successor-refused-overwrites.md) | broken promise |
 | [Python: reads failed while the read proxy was being terminated](terminated-read-proxy-fails-reads.md) | broken promise |
 | [A test restarted etcd before the old process had ended](test-restarted-etcd-before-it-had-ended.md) | faulty test |

@@ -8,7 +8,7 @@
 
 **Cause.** TCP shares a link equally among connections, and the host sent 32 chunks at once. The servers' [limit on large writes](../appends-on-full-links.md#the-link-itself) cannot hold back what a host has already sent.
 
-**Fix.** A host sends each server only as many whole chunks at once as arrive there in a second (since replaced by [one limit for the host](../poor-links.md)). A burst begins with one. Such appends now take 2 to 6 s, but the first two of
+**Fix.** A host sends each server only as many whole chunks at once as arrive there in a second (`chunk-client/src/link_permits.rs`). A burst begins with one. Such appends now take 2 to 6 s, but the first two of
 a checkpoint 6 to 11 s, so [the target can still be missed](some-stalls-exceed-their-targets.md). With a fixed limit of two chunks they took 4 to 14 s.
 
 **Cost.** None that we could measure for large checkpoints. The first chunk of a burst goes to each server alone, which may have slowed the small one.
@@ -22,4 +22,4 @@ The first two rows are alternating runs on eight cores with the data in memory. 
 | 256 MiB, the same at 200 Mbit/s | 18.6 | 17.5 |
 | 384 MiB, six servers and four hosts at 200 Mbit/s | 14.6 | 13.4 |
 
-**Test.** `test_a_host_sends_few_chunks_at_once_over_a_slow_network` in `testing/regressions/test_stall_targets.py`, and the unit tests in `chunk-client/src/pace.rs`.
+**Test.** `test_a_host_sends_few_chunks_at_once_over_a_slow_network` in `testing/regressions/test_stall_targets.py`, and the unit tests in `link_permits.rs`.

@@ -1,6 +1,6 @@
 # A mount that keeps crashing while it is cut off piles up threads in its supervisor
 
-**Status:** fixed. **Kind:** broken promise. **Area:** hangs and stalls.
+**Status:** open. **Kind:** broken promise. **Area:** hangs and stalls.
 
 **How it showed.** A mount with mapped files was killed twice a second, and was cut off for 10.5 to 14 s at a time. Its supervisor had 12,600 threads, most of them waiting in the kernel to drop a page. The count had fallen to 9,800 half a minute later.
 That many threads can use up a host's process IDs.
@@ -10,7 +10,6 @@ That many threads can use up a host's process IDs.
 **Cause.** By reading: after each crash, the supervisor drops the mapped pages. A drop that meets a page that is being read keeps its thread until that read has been answered, and a mount that is cut off answers none.
 The limit of about 1,024 such threads applies to each crash, and not to all together.
 
-**Fix.** The supervisor remembers each drop that is in the kernel. While that drop's thread waits for a page, the same range is split without another thread.
-One limit for all crashes would have left pages undropped, and so allowed stale reads.
+**No fix has been built.** One limit for all crashes would leave pages undropped once it is reached, and so allow stale reads. The supervisor would have to remember which pages its threads already wait for.
 
-**Test.** `test_crashes_in_an_outage_do_not_pile_up_the_supervisors_threads` in `testing/regressions/test_mount_hangs.py`.
+**Test.** None, because it takes over a thousand blocked threads to pass the limit, and they could use up the process IDs of the tests that run beside them.

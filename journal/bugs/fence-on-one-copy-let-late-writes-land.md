@@ -18,7 +18,7 @@ The fence's state records that it was taken on one copy, and the comparison then
 Between `catena trust` and that next writer, the chain has no fence at all. But it has a new version, and replicas refuse older ones. So a host does not send a buffered write
 under a chain version that it learned after its session had run out. The write waits for the rejoin, which drops it if the lease is lost.
 
-**Cost.** At first the file could not be written until all its chains had two copies. [Its chunks are now frozen](../moved-chunks.md) instead, if another chain takes writes.
+**Cost.** The file cannot be written until all its chains have two copies. Calls that arrive behind such a writer wait with it.
 If a chain changes while a host has been without meta for over 10 s, the host's buffered overwrites on that chain wait for meta, and those of its other volumes wait behind them.
 
 **If the only copy is destroyed.** If the others had staged the lost writer's last write, `catena trust` brings that write into effect. Hosts may have read the file without it.

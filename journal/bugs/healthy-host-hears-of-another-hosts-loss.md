@@ -9,8 +9,8 @@
 **Cause.** Two rules conflict. Those calls [must cover every write that has returned](sync-ignores-other-hosts-writes.md), on any host, or fail. A buffered write that has returned is only in its host's memory,
 so after that host's death no call can make it durable. The call must then fail, or let a checkpoint with missing bytes pass for complete. Both rules hold only where no write is buffered.
 
-**Fix.** For a file that several hosts have open for writing, both now hold. A host tells meta while it has such a descriptor (`client/src/write/interest.rs`). Meta then has any other owner commit each write before it returns,
-and answers other hosts' appends only once they are written, or [are on two machines](../quick-logs.md). A write that is in progress when its host dies then counts as no loss either. This began as [a rule for logs](appenders-sync-hid-lost-appends.md).
+**Fix.** For a file that several hosts have open for writing, both now hold. A host tells meta while it has such a descriptor (`client/src/write/writers.rs`). Meta then has any other owner commit each write before it returns,
+and answers other hosts' appends only once they are written. A write that is in progress when its host dies then counts as no loss either. This began as [a rule for logs](appenders-sync-hid-lost-appends.md).
 A file that its owner had [only created or asked for](unused-grant-counted-as-lost-writes.md) reports nothing.
 
 **Cost.** Beside another host's idle descriptor, overwrites of 100 bytes fell from 9,500-34,200 a second to 91-106. Three hosts wrote slices of one file with `O_WRONLY` at 217-407 MiB/s, against 279-378 before.

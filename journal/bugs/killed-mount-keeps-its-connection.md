@@ -1,6 +1,6 @@
 # A mount that is killed while it raises a size hangs its callers
 
-**Status:** fixed. **Kind:** hang. **Area:** hangs and stalls.
+**Status:** partly fixed. **Kind:** hang. **Area:** hangs and stalls.
 
 **How it showed.** A page fault was waiting for the drives when another host extended the file. All the mount's processes were then killed. The fault and a later `stat` hung, instead of failing.
 So did a new `catena mount` there, which begins with a `stat`. The previous release passes this test, since it does not [follow sizes](../followed-sizes.md).
@@ -18,11 +18,8 @@ probably because the fault had sent another read, which nobody received. The ker
 
 **Cost.** One more process for each mount. It looks at two files five times a second, and looks through all processes when the one that it watches has ended.
 
-Killing a whole container or systemd service kills the guard too. So `catena guard DIR` does the same from outside, and `catena-mount@` starts it as a service of its own.
-`ExecStopPost` would not do: systemd runs it only after its timeouts for the stuck process have passed.
-
-**What is left to the kernel.** Some live process must abort the connection, because `fuse_dev_release` does so only for the last reference to the device, and the stuck thread has one.
-Without an outside guard, or before Linux 6.16, where `/proc` does not name a descriptor's connection, run `umount -f`. It ends the calls even if it reports that the mount is busy.
+**What remains.** Killing a whole container or systemd service kills the guard too. The calls then wait until the next `catena mount` that can see the dead process, or until `umount -f`, which ends them even if it reports
+that the mount is busy. Before Linux 6.16, `/proc` does not name a descriptor's connection, and only `umount -f` helps.
 
 **Test.** `test_calls_end_when_a_whole_mount_is_killed_while_it_raises_a_size` and the test after it in `testing/regressions/test_mount_hangs.py`.
-`test_calls_end_when_a_mount_is_killed_with_its_guard` there uses `catena guard`.
+`test_calls_end_when_a_mount_is_killed_with_its_guard` there is expected to fail.

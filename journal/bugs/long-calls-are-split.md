@@ -10,6 +10,6 @@ chunk mixed two writes. So did a `writev` of 64 KiB in 1,024 segments. On later 
 **Cause.** The kernel splits a call into requests, and the mount served each alone. It copied in steps of 4 MiB from the call's offset.
 
 **Fix.** The mount [serves a call from its first request](../split-calls.md), in steps that end where chunks do. `allow-split-calls` is gone.
-[A few calls were joined later](unseen-calls-are-split.md).
+[A few calls cannot be seen](unseen-calls-are-split.md).
 
 **Test.** `testing/regressions/test_split_calls.py`, and `test_another_host_cannot_cut_an_asynchronous_append_short` in `testing/regressions/test_inspected_callers.py`.

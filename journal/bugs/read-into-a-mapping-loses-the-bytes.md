@@ -1,6 +1,6 @@
 # A `read` into a shared mapping can lose the bytes
 
-**Status:** kernel limit. **Kind:** lost data. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** lost data. **Area:** the kernel's cache.
 
 **How it showed.** `file.readinto(memmap[a:b])` returned the full count, `msync` succeeded, and the file had zeros. A `stat` of the target
 on the same host was enough.
@@ -27,13 +27,7 @@ With asynchronous reads, that test still gave `EIO` in some runs on two overload
 and `fuse_file_mmap` drops all pages at every `mmap`, with no request (`fs/fuse/file.c:2647`). Another host's write or writable mapping needs a drop too. Such a drop loses the bytes of:
 
 - an `O_DIRECT` read of another file system, of which the mount hears nothing;
-- an asynchronous read that is still pinning its buffer, and so has sent no request, if the drop is the kernel's own.
-
-**A read that arrives after the mount's drop** fails with `EINTR` if it could have pinned a dropped page (`mount/src/kernel/submissions.rs`). That needs all of these:
-its process maps the file and has a ring, its thread has sent no read since the last write-back before the drop, and a look at the end of the drop did not find that thread asleep elsewhere.
-
-A first version (52d0d4be) had only the first condition. The outside check then saw 86 reads into ordinary memory give `EINTR` in one run.
-Sparing rings that are younger than the write-back was built too, but programs keep their rings. Keeping the pages of every write-back, as below, would be exact, but only up to 32 MiB, and would tax `msync`.
+- an asynchronous read that is still pinning its buffer, and so has sent no request. The mount gets that request later and could refuse it, so **this case is open**.
 
 **Reporting the loss.** `splice` gives a pipe a reference to a cached page, which outlives the drop and shows what a read puts there later.
 When a write-back has an unchanged page, a thread of the mount opens the file through the mount point, and *keeps* that write-back's pages and the following ones in a pipe (`mount/src/kernel/kept_pages.rs`).
@@ -56,9 +50,9 @@ The loss is still silent:
 - if the program had modified every page of the buffer since its last write-back, or the buffer lies between holes that it has punched inside pages;
 - beyond that share of the time, or once 32 MiB of later pages have been kept;
 - if the file has a lease, or the mount's process crashes before the sync, or is replaced before the read has ended;
-- before Linux 6.16, or if the mount is in a PID namespace of its own, where `/proc/locks` may hide a lease.
+- before Linux 6.16.
 
 **Test.** The `test_a_read_into_a_mapping_*` cases in `testing/regressions/test_mapped_stores.py`. The `*_is_not_lost_in_silence` tests there show the report, and
 `test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_second_mmap` pins the kernel's part.
-`test_an_asynchronous_read_that_is_pinning_a_mapping_during_a_drop_is_not_lost_in_silence` shows the refusal.
+`test_an_asynchronous_read_that_is_pinning_a_mapping_during_a_drop_is_not_lost_in_silence` is expected to fail.
 `test_stores_to_a_page_that_was_written_back_fail_no_sync` and the two tests of file leases check for harm.

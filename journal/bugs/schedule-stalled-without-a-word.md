@@ -13,8 +13,6 @@ expires none for five minutes, because the fault may be its own. The schedule's 
 
 **What remains.** If there are several hosts and all die at once, the schedule still takes no snapshot while it waits. That wait is intended, and [documented](../../docs/snapshots.md#schedules): meta cannot tell dead hosts from a fault in its own network, and expiring live ones would drop their unsynced writes.
 The schedule goes on by itself after five minutes, or sooner once any host is heard.
-A snapshot of a tree that nobody writes waits only for leases on the names in `.snapshots`. We considered passing those after one lease. But hosts that reach no meta server
-must be able to go on reading under their leases, and would then be told that a snapshot which exists does not.
 
 **Test.** `a_schedule_that_waits_for_silent_hosts_says_so_until_it_goes_on` in `crates/meta/src/volume/tests/snapshots/schedules.rs`.
 `test_a_schedule_goes_on_after_all_hosts_have_died` in `testing/regressions/test_snapshot_limits.py` is expected to fail.

@@ -11,11 +11,9 @@ It went to offset 14,275,375 of a file of 14,318,559 bytes, over another host's 
 waiting then reached the kernel before the old process exited, and was not recorded. The successor believed that the kernel's size could not be so
 large, and took an append at that size for a plain write.
 
-**Fix.** After a handover, the old process never raises a size again. A process of `01a14f72` still does, so its successor takes every size above the recorded ones
-for possible, until it has asked the kernel under the inode lock with no write in flight. No raise comes later than that: the supervisor starts a successor only once each thread of the old process
-is exiting or in an unkillable sleep, and `fuse_notify_store` has set the size before its only such sleep on an open file, the wait for the page.
+**Fix.** After a handover, the old process never raises a size again. The fix is in the process that hands over, so the upgrade from `01a14f72` itself
+is not protected.
 
 **Test.** `testing/regressions/test_appends_across_upgrades.py` failed 3 times of 3 before the fix, and passed 20 of 20 under load after it.
 In a like script, three hosts appended to six files and read them, while one mount was upgraded again and again.
 Before the fix, 59 upgrades damaged 9 of 12 files. Two of those grew past 2^62 bytes, which is the inflated size. After it, 65 upgrades damaged none of 18.
-The test after it upgrades from `01a14f72` 40 times. Before the successor's fix, it lost a record in its first run.

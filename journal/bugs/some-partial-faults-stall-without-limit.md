@@ -16,12 +16,11 @@ the median link, and a path eight times as much as its ends, which is out of rea
   Hedges that prove nothing become rare, down to one in 32 s for each host, so saturated links get little more load.
 - A link that has been stalled for ten seconds, while the links that it is compared with have room, leaves its chains unless half of all links have.
 - A link or path is also suspected if, for eight seconds without a break, it loses a fifth of the packets that congestion leaves its peers.
-- Hosts pace their chunks, and [reads and new chunks go around a poor link](../poor-links.md) among saturated ones, with no verdict from the manager.
 
 [Many hung drives](many-hung-drives-stall-writes.md) no longer stall writes either.
 
 **Still open.** Among saturated links, one that drops under a fifth of its packets stays in use, and so does a slow one that drops none. Healthy links differ
-[by as much](../lossy-links.md#the-rule) there. Overwrites and appends cannot go around such a link. They end, but in no stated time. The same holds if a host's links to all servers are slow.
+[by as much](../lossy-links.md#the-rule) there. Calls over such a link end, but in no stated time. The same holds if a host's links to all servers are slow.
 We tried a limit of 12% in place of a fifth. The manager's model then found the link that drops a sixth, but it also took out the healthy link of
 `a_saturated_link_keeps_its_chains_if_it_loses_a_little_more_than_its_peers_or_not_for_long`. That link loses 34% and the faulty one 33%, so no limit on the share alone can pass both tests.
 The tests do not contradict each other, because the healthy link's loss breaks off after 37 s, and the faulty one must be found within 60 s. A second rule, of 12% for 45 s without a break, passed both.
@@ -30,7 +29,7 @@ It was not kept: the 45 s came from those two tests, we have not measured whethe
 **Cost.** A write that goes around a link crosses one more. The first hedges on saturated links are wasted: three hosts wrote 288 MiB over a network of 400 Mbit/s in 21.9 s, against 19.5 s (two runs each). No link was avoided or taken out in those runs.
 That the manager's two new rules find faulty links has been tested only against its model of a network.
 
-**Test.** `testing/measure/poor-link` measures the stalls among saturated links. `test_a_host_works_around_its_own_slow_link_to_one_server` and `test_a_host_reads_around_its_own_slow_link_to_one_server` in `testing/regressions/test_client_stalls.py`.
+**Test.** `test_a_host_works_around_its_own_slow_link_to_one_server` and `test_a_host_reads_around_its_own_slow_link_to_one_server` in `testing/regressions/test_client_stalls.py`.
 The second failed in half of its runs without the fix.
 In `crates/manager/src/planner/tests/stragglers.rs`: `links_that_stall_for_long_beside_free_ones_leave_their_chains_however_many_they_are` and
 `a_link_or_path_that_drops_packets_is_found_although_saturated_ones_drop_many_too`. `a_link_that_drops_a_sixth_of_its_packets_among_saturated_ones_is_found` is expected to fail.

@@ -41,8 +41,5 @@ was short of processor time. [Limits](../../docs/limits.md#stalls-that-exceed-th
 
 In the latest outside check, on an overloaded machine, other hosts' writes overtook one write to a mapped file for 11.6 s while a mount kept crashing. A mapped read beside it took 13.4 s. We have not traced that.
 
-In a later one, at a load of 700, every host's calls on one contended, mapped file hung until the run ended 93 s later. That began 4 s after the last fault, with an io_uring write on one host and a `sendfile` on another,
-and other files were not affected. In another run an asynchronous write to such a file took 29 s, while one other host's calls went on. We have traced neither.
-
 **Test.** `test_an_append_is_durable_within_ten_seconds_while_a_checkpoint_saturates_the_network` in `testing/regressions/test_stall_targets.py` sometimes fails, as expected. The other misses are
 tenths of a second, which only an idle machine can tell from noise. `catena-test chaos` and the scripts in `testing/measure` measure them.

@@ -7,7 +7,6 @@
 **Found by.** An independent reading of the tests that had changed.
 
 **Cause.** The mount cannot find an asynchronous read's buffer, which [may be in the mapping](read-into-a-mapping-loses-the-bytes.md). So it holds the write-back, and refuses the read after 5 s.
-For the same reason, a thread's next asynchronous read can be refused if it was running while another host's write dropped pages to which its process had stored.
 
 **Fix.** None yet. The read can be repeated.
 

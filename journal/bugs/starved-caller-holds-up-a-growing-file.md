@@ -1,6 +1,6 @@
 # A user who starves her own thread holds up the writes that extend a file
 
-**Status:** kernel limit. **Kind:** hang. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** hang. **Area:** the kernel's cache.
 
 **How it showed.** A user with no rights to a file called `chown(path, -1, -1)`, and kept that thread from getting a core. Her host had the file open for reading. Another host's write at the end of the file waited until the thread had run:
 over 15 s with `SCHED_IDLE` behind 20 busy processes on one core.
@@ -15,9 +15,7 @@ If the file is not open, the call succeeds, and the next `open` on her host wait
 
 **Cost.** Other file systems on Linux never refuse that call. A refused caller who starves still has the kernel's inode lock, which can delay each growing write by a second if her host also writes the file.
 
-**What is left to the kernel.** `fuse_do_setattr` applies the answer in the caller's own thread, under the inode lock and with no check that it is still current:
-`i_size_write(inode, outarg.attr.size)` at `fs/fuse/dir.c:2049` in Linux 6.12, and `truncate_pagecache` at line 2066. On a local disk, such a thread keeps the file's writers from that lock too.
-A user who owns the file or may write it can do the same with a truncate, `chmod`, `touch` or `link`. Anyone can with `link` if `fs.protected_hardlinks` is 0, and with `chown` if the file has set-ID bits.
+**What remains.** A user who owns the file or may write it can do the same with a truncate, `chmod`, `touch` or `link`. Anyone can with `link` if `fs.protected_hardlinks` is 0, and with `chown` if the file has set-ID bits.
 A limit on the wait would be worse: when her thread ran, the kernel would cut its pages at the old size, which gives [a false end of file](false-end-of-file-at-the-remembered-size.md) and loses other users' stores.
 The mount could raise her thread's priority, but she could lower it again.
 
@@ -25,4 +23,4 @@ Each waiting call [takes a thread](starved-caller-took-all-the-threads.md), so b
 `01a14f72` answered those at once, but during a truncate some kernels give `stat` the smaller of the answer's size and their own.
 
 **Test.** `test_a_user_who_may_not_use_a_file_cannot_hold_up_its_writers` and the test after it in `testing/regressions/test_hostile_users.py`.
-`test_a_writer_who_starves_her_thread_holds_up_other_writers_until_it_runs` and `test_a_user_who_starves_her_thread_cannot_take_all_the_threads_of_a_mount` there pin the limit.
+`test_a_user_who_may_write_a_file_cannot_hold_up_its_other_writers` and `test_a_user_who_starves_her_thread_makes_no_other_call_fail` there are expected to fail.

@@ -34,8 +34,6 @@ Without the limits, the test's stacks showed four more causes:
 - One truncate after another starved the host's page reads. An old read now gets a turn first.
 
 **What remains.** If one host stores, writes and truncates while another truncates, a call can still take seconds: 8.6 and 9.9 s in 2 runs of 20, with five labs on three cores. Those two were not traced.
-The last stalls that were traced showed no cycle, but a page read that kept losing its lease. [That is fixed](read-starved-by-recalls.md).
-Afterwards 3 runs of 20 had a call of 4.6 to 6.1 s, with four labs and a simulator on three cores. We sampled the kernel stacks of the slow calls with six labs. Those that we read had waited in two or three places, one after another:
-in `fstat`, in `mmap` for another process's page read, and for their own page. So the time seems to be several turns at the file's lease, each slowed by the wait for cores.
+The last stalls that were traced showed no cycle, but a page read that kept losing its lease.
 
 **Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` must pass without stores. With them it may fail.

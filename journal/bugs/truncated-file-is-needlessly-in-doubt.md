@@ -12,8 +12,6 @@ The trim then records its own epoch in the chunk, so a restore takes it for a cu
 
 **Fix.** None has been built. Meta could record the end of writing when only the trim is left, and a trim could carry the epoch of its truncation.
 Trimming within seconds, as meta does for an overfull volume, is simpler, but recalls the file's readers and leaves a short window.
-Merely not counting such a write epoch is unsound. A chain can lose a trim that meta has yet to record, and a host that was told meanwhile that the chunk is clear would read the cut bytes once the file grows.
-So the trim must begin a write epoch of its own.
 
 **Test.** `test_a_file_that_was_truncated_before_the_loss_is_not_in_doubt` in `testing/regressions/test_older_copies.py` and `test_an_append_after_a_backup_costs_a_file_that_was_truncated_before_it_nothing` in `test_restores.py` are expected to fail.
 A fix should also remove `untrimmed` from `test_random_restores.py`.

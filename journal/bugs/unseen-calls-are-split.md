@@ -1,19 +1,22 @@
-# Split calls of 32-bit programs, and those that met a full queue, were atomic only request by request
+# A split call that the mount cannot see is atomic only request by request
 
-**Status:** fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
 
-**How it showed.** Another host read a chunk that had part of a 32-bit program's write. It is what [joining split calls](../split-calls.md) left.
+**How it showed.** Another host read a chunk that had part of a 32-bit program's write. It is what [joining split calls](../split-calls.md) leaves.
 
 **Found by.** Reading the kernel's source for that design.
 
-**Cause and fix.** A request says nothing about its call. The mount reads the call from `/proc`, or finds its other requests in the queue. Neither worked for these:
+**Cause.** A request has its own offset and size, and nothing about its call (`fuse_write_args_fill` and the loop in `fuse_direct_io`; `fs/fuse/file.c:1081` and `1645` in Debian's 6.12.124).
+The mount reads the call from `/proc`, or finds its other requests in the queue. Neither works for these:
 
-| Call | Cause | Fix |
-|---|---|---|
-| A 32-bit program's | `/proc` shows other numbers and layouts, and does not say so. | `fuse/compat.rs` translates them. If the registers could be a 32-bit call's, the instruction that made the call decides. |
-| An asynchronous read or overwrite, while the host has 1,536 such requests in flight | The kernel sends no further part until a request has been answered (`fs/fuse/dev.c:125` in Debian's 6.12.124), and the mount served the parts that it had. | It serves only parts that complete a chunk or their call, which makes room. The others wait, and fail with `EIO` after 30 s. That takes 1.5 GiB of unfinished calls, none aligned to a chunk. |
-| Before Linux 6.13, a buffered append through io_uring with `RWF_APPEND`, or whose entry had been reused | Only an entry that showed a split `O_APPEND` write had it refused. | These fail with `EMSGSIZE` too, if they fill a request. |
+| Call | Why |
+|---|---|
+| io_uring without `O_DIRECT`, on Linux 6.12 and earlier | A worker sends one part at a time, and makes no system call. Its ring entry may have been reused. An append that the entry shows to be split fails with `EMSGSIZE`. |
+| `sendfile` and `splice`, and the calls of 32-bit programs or of the kernel itself | `/proc` shows no read or write that fits the request. |
+| An asynchronous read or overwrite, while the host has 1,536 such requests in flight | The kernel sends no further part until one has been answered (`fs/fuse/dev.c:125`). An append waits for room, and fails after 30 s. |
+| Before Linux 6.13, an asynchronous vector whose segments average under a page, unless it extends the file | Its parts look like short calls. Waiting for a next part would delay each short asynchronous call by up to 20 ms. |
 
-Three other kinds of call [are split on a local disk too](some-calls-are-split-on-any-disk.md).
+The mount receives each of these requests, and could delay or refuse those that may be parts. It does so only for the appends named above.
 
-**Test.** `testing/regressions/test_unusual_split_calls.py`, and `test_a_split_append_through_a_ring_is_stored_whole_or_refused` in `test_inspected_callers.py`, which `make test-kernels` runs.
+**Test.** `test_a_split_append_through_a_ring_is_stored_whole_or_refused` in `testing/regressions/test_inspected_callers.py`, which `make test-kernels` runs.
+`test_a_32_bit_writer_that_waits_for_its_buffer_shows_no_part_of_a_chunk` in `test_split_calls.py` is expected to fail. The last two rows have no test.

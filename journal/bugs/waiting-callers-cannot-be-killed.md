@@ -15,15 +15,7 @@ Every other change waits, interruptibly, for a connection to meta before it comm
 While no process serves, as when the previous release is restarted in an outage, the supervisor answers a dying caller whose request changes nothing.
 A request to [follow or announce a size](../followed-sizes.md) is simply abandoned, since a late copy of it does no harm.
 
-A change that was already on its way when the outage began must not [land after later calls](killed-writers-change-lands-late.md). Meta now makes such a change only while its client is [in contact](../abandoned-calls.md), so its caller can leave after about 3 s.
-On a cut-off host, the mount holds the inode lock of each log that is also being read. It now lets go for a killed caller that waits for that lock.
-
-**Still open** in three cases, until meta answers:
-
-- The caller's overwrite of a shared file is on its way to a chain. Only a fence stops that, and storage servers know nothing of contact.
-- The caller is publishing buffered writes while the kernel's pages depend on the outcome: in a punch, or in a truncate or `utimes` of a file that has been mapped.
-- The caller waits in the kernel behind a call whose process has not been killed.
-
+**Still open** for a change that was already on its way when the outage began, or before a partition was noticed. Only meta or the chain can make sure that it does not [land after later calls](killed-writers-change-lands-late.md), so its caller waits for them.
 Hidden callers no longer wait, because they are [refused](../one-kind-of-mount.md).
 
 **Cost.** Each such commit is handed to another thread. While meta is down, a hole that is punched past the end of a file waits for it.
@@ -31,6 +23,5 @@ If the cluster refuses a restarted process's credentials, calls wait, as they wo
 
 **Test.** In `testing/regressions/test_client_stalls.py`: `test_fsync_can_be_killed_while_meta_is_down`, `test_ctrl_c_interrupts_the_packages_fsync_while_meta_is_down`,
 `test_a_change_that_begins_while_meta_is_down_can_be_killed_and_never_takes_effect` and `test_stat_can_be_killed_while_a_new_serving_process_waits_for_the_cluster`.
-The test after `test_a_read_can_be_killed_during_an_outage` checks the answers of a process that started without the cluster.
-`testing/regressions/test_cancelled_jobs.py` has the changes that have been sent. Its last test is expected to fail.
+`test_a_change_that_has_been_sent_can_be_killed` there is expected to fail. The test after `test_a_read_can_be_killed_during_an_outage` checks the answers of a process that started without the cluster.
 In `crates/catena/tests/files/progress.rs`: `a_reader_that_has_asked_to_follow_a_size_can_be_interrupted` and the test after it.

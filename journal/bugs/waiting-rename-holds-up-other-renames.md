@@ -1,6 +1,6 @@
 # A rename that waits holds up every rename between directories on its mount
 
-**Status:** kernel limit. **Kind:** hang or crash. **Area:** the kernel's cache.
+**Status:** open. **Kind:** hang or crash. **Area:** the kernel's cache.
 
 **How it showed.** One volume's meta server was down, and a rename between two of its directories waited, as it should. A rename between two directories of a healthy volume then waited too.
 The previous release does the same.
@@ -8,12 +8,11 @@ The previous release does the same.
 **Found by.** An outside tester of meta.
 
 **Cause.** Linux holds one lock for each mounted file system, `s_vfs_rename_mutex`, from before such a rename's lookups until its answer. The second rename never reaches the mount.
-In Linux 6.12, `do_renameat2` calls `lock_rename` at `fs/namei.c:5171`, which runs `mutex_lock(&p1->d_sb->s_vfs_rename_mutex)` at line 3228, and lets go at line 5242.
-A rename that waits for anything else, such as a sync to a chain that is down, has the same effect.
+By reading, a rename that waits for anything else, such as a sync to a chain that is down, has the same effect.
 
 **Fix.** None. The mount could free the lock only by failing the first rename, which may already have taken effect. To keep volumes apart, mount each by itself with `--subdir`.
 Renames within one directory do not take the lock.
 
 **Cost.** None.
 
-**Test.** `test_the_kernel_holds_a_rename_between_directories_behind_one_that_waits` in `testing/regressions/test_stale_kernel_state.py` pins the limit.
+**Test.** `test_a_rename_in_a_volume_that_is_down_holds_up_no_other_volume` in `testing/regressions/test_stale_kernel_state.py` is expected to fail.

@@ -47,7 +47,7 @@ class Snapshot:
 class Client:
     """A client of the cluster, as a mount is. It connects at its first call, and again in each forked child.
 
-    `managers` are `HOST:PORT` and default to $CATENA_MANAGERS. `credentials` is the path of `client.pem`, and
+    `managers` are `IP:PORT`, and default to $CATENA_MANAGERS. `credentials` is the path of `client.pem`, and
     defaults to $CATENA_CREDENTIALS. `wait_seconds` limits the first connection, so that a wrong address is
     an error; from then on an outage only makes calls wait. `cache_mib` is 16 by default, and up to 1024
     in the proxy. The rest are as for `catena mount`.

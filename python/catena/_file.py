@@ -77,8 +77,7 @@ def as_buffer(memory: Memory) -> Any:
         return view if view.ndim else view.cast("B")
     if not memory.is_contiguous():
         raise ValueError("the tensor is not contiguous")
-    # A tensor of one element counts as contiguous whatever its stride.
-    return memory.detach().as_strided((memory.numel(),), (1,)).view(torch.uint8).numpy()
+    return memory.detach().reshape(-1).view(torch.uint8).numpy()
 
 
 def natural(number: int) -> int:

@@ -24,7 +24,6 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 from fsspec.utils import other_paths, stringify_path
 
-from ._blocks import BlockFile
 from ._client import Client, Path, plain
 from ._file import MARGIN_BYTES, File
 from ._transaction import Compressed, Draft, Transaction, hidden_beside
@@ -159,7 +158,6 @@ class CatenaFileSystem(AbstractFileSystem):
         recursive: bool = False,
         maxdepth: int | None = None,
         assume_literal: bool = False,
-        withdirs: bool = True,
         **_: Any,
     ) -> list[str]:
         """As fsspec's, except that a name which exists is never taken for a pattern."""
@@ -172,10 +170,9 @@ class CatenaFileSystem(AbstractFileSystem):
                 tops, depth = self.glob(pattern, maxdepth=maxdepth), maxdepth and maxdepth - 1
             else:
                 tops, depth = [name] if not recursive or self.exists(name) else [], maxdepth
-            keeps_all = withdirs or (tops == [name] and not recursive)
-            found.update(top for top in tops if keeps_all or not self.isdir(top))
+            found.update(tops)
             for top in tops if recursive and depth != 0 else ():
-                found.update(self.find(top, maxdepth=depth, withdirs=withdirs))
+                found.update(self.find(top, maxdepth=depth, withdirs=True))
         if not found:
             raise FileNotFoundError(path)
         return sorted(found)
@@ -485,10 +482,7 @@ class CatenaFileSystem(AbstractFileSystem):
             raise
         return layers[0]
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
-        # Only the block cache passes both of these.
-        if mode == "rb" and {"size", "cache_type"} <= options.keys():
-            return BlockFile(self, self.client.open(path, mode), **options)
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> File:
         if "r" in mode:
             return self.client.open(path, mode)
         self._prepare_for(path)

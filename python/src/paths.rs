@@ -272,7 +272,7 @@ impl<'a> Paths<'a> {
         if path.contains(&0) {
             return Err(Errno::INVAL.into());
         }
-        let mut ancestors = vec![self.backend.reader().lookup(ROOT, b".")?];
+        let mut ancestors = vec![self.backend.reader().getattr(ROOT)?];
         let (mut ahead, mut links): (Vec<_>, _) = (names_backwards(path).collect(), 0);
         let mut names_after_link = usize::MAX;
         loop {

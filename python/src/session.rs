@@ -1,6 +1,7 @@
 //! One client of the cluster, and its calls by path.
 
 use std::ffi::{OsStr, OsString};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
@@ -44,10 +45,8 @@ pub struct Settings {
 impl Settings {
     fn config(self, default_cache_mib: usize) -> PyResult<Config> {
         let parse = |address: &String| {
-            catena_client::parse_address(address).map_err(|_| {
-                PyValueError::new_err(format!(
-                    "a manager's address is NAME:PORT or IP:PORT, which {address:?} is not"
-                ))
+            address.parse::<SocketAddr>().map_err(|_| {
+                PyValueError::new_err(format!("a manager's address is IP:PORT, which {address:?} is not"))
             })
         };
         let mut config =

@@ -4,7 +4,6 @@ import errno
 import gzip
 import io
 import os
-import pathlib
 import pickle
 import shutil
 import signal
@@ -587,20 +586,3 @@ def test_a_file_system_takes_every_setting_of_a_client(lab):
     settings = {"encrypt_bulk": True, "write_behind_mib": 33, "read_ahead_mib": 2, "cache_mib": 3}
     settings |= {"wait_seconds": 4, "read_proxy": False}
     assert fsspec.filesystem("catena", **settings).client._settings == catena.Client(**settings)._settings
-
-
-def test_cat_of_a_directory_gives_its_files(home: str) -> None:
-    fs, files = fsspec.filesystem("catena"), {f"{home}/tree/a": b"1", f"{home}/tree/below/b": b"2"}
-    fs.pipe(files)
-    assert fs.cat(f"{home}/tree", recursive=True) == files
-
-
-def test_the_block_cache_reads_and_keeps_blocks(home: str, tmp_path: pathlib.Path) -> None:
-    fs, data = fsspec.filesystem("catena"), os.urandom(3 * MIB)
-    fs.pipe(f"{home}/shard", data)
-    cached = fsspec.filesystem("blockcache", fs=fs, cache_storage=str(tmp_path))
-    for _ in range(2):
-        with cached.open(f"{home}/shard", block_size=MIB) as file:
-            file.seek(MIB + 5)
-            assert file.read(100) == data[MIB + 5 :][:100]
-        fs.pipe(f"{home}/shard", bytes(len(data)))

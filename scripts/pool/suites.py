@@ -22,9 +22,6 @@ COMPILERS = {
 }
 # Mounts of the type `fuse`, as on every kernel that sends no SYNCFS. Other labs use `fuseblk`.
 PLAIN_FUSE = {"CATENA_SYNCFS": "false"}
-IO_URING = {"CATENA_IO_URING": "true"}
-# Regression tests of what differs over io_uring: crashes, upgrades, and the order of requests.
-ON_BOTH_TRANSPORTS = ("test_mount_recovery.py", "test_split_calls.py")
 # Chaos, the races and the fleet keep many nodes and hosts busy at once.
 HARNESS_CORES = 4
 
@@ -129,10 +126,7 @@ def regressions() -> Iterator[Job]:
     pytest = [PYTHON, "-m", "pytest", "--config-file", "testing/regressions/pytest.ini", "--rootdir", "."]
     for test in lines(shlex.join([*pytest, "--collect-only", "--quiet", "testing/regressions"])):
         if "::" in test:
-            name = test.removeprefix("testing/regressions/")
-            yield Job("regressions", name, [*pytest, test])
-            if name.startswith(ON_BOTH_TRANSPORTS):
-                yield Job("regressions", f"{name} over io_uring", [*pytest, test], None, IO_URING)
+            yield Job("regressions", test.removeprefix("testing/regressions/"), [*pytest, test])
 
 
 @dataclass(frozen=True)

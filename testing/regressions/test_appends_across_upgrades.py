@@ -5,7 +5,6 @@ import random
 import time
 from pathlib import Path
 
-import pytest
 from harness import Lab, expect, in_process, read_file, write_file
 
 HOSTS, FILES, UPGRADES = 3, 6, 40
@@ -27,16 +26,6 @@ def keep_appending(path: Path, host: int, done: Path) -> list[bytes]:
 
 
 def test_no_append_is_misplaced_while_its_mount_is_upgraded_again_and_again(lab: Lab) -> None:
-    append_across_upgrades(lab, [lab.binary] * UPGRADES)
-
-
-@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
-def test_no_append_is_misplaced_while_its_mount_is_upgraded_from_the_previous_release(lab: Lab) -> None:
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
-    append_across_upgrades(lab, [new, lab.binary] * UPGRADES)
-
-
-def append_across_upgrades(lab: Lab, binaries: list[str]) -> None:
     lab.up(mounts=HOSTS)
     done, names = lab.scratch / "done", [f"log-{number}" for number in range(FILES)]
     for name in names:
@@ -45,8 +34,8 @@ def append_across_upgrades(lab: Lab, binaries: list[str]) -> None:
         name: [in_process(keep_appending, lab.path(host, name), host, done) for host in range(HOSTS)]
         for name in names
     }
-    for binary in binaries:
-        lab.do("upgrade", "mount-2", "--binary", binary)
+    for _ in range(UPGRADES):
+        lab.do("upgrade", "mount-2", "--binary", lab.binary)
         time.sleep(0.15)
     done.touch()
     for name in names:

@@ -220,6 +220,17 @@ def test_a_change_that_begins_while_meta_is_down_can_be_killed_and_never_takes_e
     expect(found == (b"data", 0o600), f"another host finds {found}")
 
 
+@known_issue("waiting-callers-cannot-be-killed")
+def test_a_change_that_has_been_sent_can_be_killed(lab):
+    def open_and_freeze_meta():
+        descriptor = os.open(lab.path(0, "file"), os.O_RDWR | os.O_CREAT)
+        lab.do("pause", "meta-0")
+        return descriptor
+
+    lab.up()
+    expect_that_sigkill_ends(start_after_a_fault(open_and_freeze_meta, CHANGES["chmod"]))
+
+
 def test_stat_can_be_killed_while_a_new_serving_process_waits_for_the_cluster(lab):
     lab.up(mounts=1)
     caller = start_after_a_fault(lambda: lab.do("cut", "mount-0"), lambda _: os.stat(lab.path(0, "file")))

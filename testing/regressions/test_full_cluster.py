@@ -2,7 +2,6 @@
 
 import errno
 import gzip
-import io
 import itertools
 import json
 import mmap
@@ -177,41 +176,6 @@ def test_a_save_whose_second_write_is_its_last_and_longest_raises_or_loads(lab: 
         if attempt(save, name, seconds=60) is None:
             found = read_file(lab.path(1, name))
             expect(found == pickle.dumps(state), f"a save raised nothing, and left only {len(found)} bytes")
-
-
-@pytest.mark.parametrize("place", ["catena", "local"])
-def test_an_ignored_close_loses_only_bytes_that_never_left_the_program(lab: Lab, place: str) -> None:
-    """The library's last `write` is refused, and the program ignores that, on a local disk too."""
-    if place == "catena":
-        lab.up("--drive-gib=1", servers=1)
-        leave_free(lab, 20)
-        directory = lab.path(0)
-    else:
-        (directory := lab.scratch / "local").mkdir()
-        lab.run("mount", "-t", "tmpfs", "-o", "size=20m", "local", directory)
-    written = [piece(0, 2 * MIB), piece(1, 64 * KIB)]
-
-    class Recorded(io.FileIO):
-        def write(self, data: Any) -> int:
-            try:
-                return super().write(data)
-            except OSError as error:
-                refusals.append((len(data), error.errno))
-                raise
-
-    refusals: list[tuple[int, int | None]] = []
-    file = io.BufferedWriter(Recorded(directory / "file", "w"), 128 * KIB)
-    for data in written:
-        file.write(data)
-        file.flush()
-    os.fsync(file.fileno())
-    filler = os.open(directory / "rest", os.O_WRONLY | os.O_CREAT)
-    until_refused(lambda number: os.write(filler, piece(number, 100 * KIB)))
-    expect_clean_close(filler)
-    file.write(piece(2, 120 * KIB))
-    del file
-    assert set(refusals) == {(120 * KIB, errno.ENOSPC)}
-    expect(read_file(directory / "file") == b"".join(written), "the file lacks bytes that a write accepted")
 
 
 def test_a_log_keeps_its_lines_and_goes_on_once_there_is_room(lab: Lab) -> None:

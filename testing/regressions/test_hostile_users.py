@@ -25,6 +25,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     starved_after,
     wait_until,
@@ -344,6 +345,12 @@ def test_a_user_who_starves_her_thread_cannot_take_all_the_threads_of_a_mount(la
     expect(set(sizes) == {3, -errno.EIO} and sizes.count(3) > 200, f"{sizes.count(3)} calls give the size")
 
 
+@known_issue("starved-caller-holds-up-a-growing-file")
+def test_a_user_who_starves_her_thread_makes_no_other_call_fail(lab):
+    sizes = sizes_behind_a_starved_truncate(lab)
+    expect(sizes == [3] * 400, f"{sizes.count(3)} calls give the size")
+
+
 def test_a_user_who_may_not_use_a_file_cannot_hold_up_its_writers(lab):
     lab.up(mounts=3)
     here, there = lab.paths("file")[:2]
@@ -372,8 +379,8 @@ def test_nor_can_she_if_her_host_opens_the_file_later(lab):
     expect(copied == 6, f"sendfile gives {copied} bytes")
 
 
-def test_a_writer_who_starves_her_thread_holds_up_other_writers_until_it_runs(lab):
-    """A kernel limit: her thread has yet to apply an old size."""
+@known_issue("starved-caller-holds-up-a-growing-file")
+def test_a_user_who_may_write_a_file_cannot_hold_up_its_other_writers(lab):
     lab.up(mounts=3)
     here, there = lab.paths("file")[:2]
     write_file(here, b"old")
@@ -381,9 +388,8 @@ def test_a_writer_who_starves_her_thread_holds_up_other_writers_until_it_runs(la
     writer = os.open(there, os.O_WRONLY)
     os.open(here, os.O_RDONLY)
     with starved_after(lab, lambda: os.utime(here), user=USER, locked=here):
-        write = in_thread(os.pwrite, writer, b"new", 3)
-        expect(not write.has_ended(5), "another host's write has returned before the old size was applied")
-    expect(write.outcome() == 3, f"another host's write gives {write.outcome()!r}")
+        outcome = attempt(os.pwrite, writer, b"new", 3, seconds=15)
+    expect(outcome == 3, f"another host's write gives {outcome!r}")
 
 
 def test_the_mount_does_not_hold_an_inode_lock_while_it_waits_for_a_starved_thread(lab):

@@ -27,6 +27,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     read_file,
     summary,
@@ -608,31 +609,14 @@ def test_a_direct_overwrite_through_a_ring_is_not_refused_because_its_process_us
         expect((outcome, found) == (4, b"oursrs"), f"{outcome} left {found}")
 
 
-def test_a_noappend_write_at_an_old_end_is_appended_once_the_kernel_alone_has_its_flag(lab):
-    """A kernel limit: see test_hidden_append_flag.py."""
-    require_flags(RWF_NOAPPEND)
-    lab.up()
-    here, there = lab.paths("file")
-    write_file(here, b"head")
-    descriptor = os.open(here, os.O_WRONLY | os.O_APPEND)
-    write_file(there, b"theirs", 4)
-    outcome, found = write_through_ring(lab, descriptor, b"X", 4, RWF_NOAPPEND, "entry"), read_file(there)
-    expect((outcome, found) == (1, b"headtheirsX"), f"{outcome} left {found}")
-
-
-@pytest.mark.parametrize("offset", [2, 5, 20])
-def test_a_reused_noappend_write_that_extends_the_file_from_elsewhere_goes_to_its_offset(lab, offset):
-    require_flags(RWF_NOAPPEND)
-    lab.up()
-    here, there = lab.paths("file")
-    write_file(here, b"head")
-    descriptor = os.open(here, os.O_WRONLY | os.O_APPEND)
-    outcome = write_through_ring(lab, descriptor, b"XXXX", offset, RWF_NOAPPEND, "entry")
-    found, wanted = read_file(there), b"head"[:offset].ljust(offset, b"\0") + b"XXXX"
-    expect((outcome, found) == (4, wanted), f"{outcome} left {found}")
-
-
-@pytest.mark.parametrize(("reused", "offset"), [("vector", 4), ("entry", 1)])
+@pytest.mark.parametrize(
+    ("reused", "offset"),
+    [
+        ("vector", 4),
+        ("entry", 1),
+        pytest.param("entry", 4, marks=known_issue("noappend-write-is-appended")),
+    ],
+)
 def test_a_noappend_write_through_a_ring_goes_to_its_offset_or_fails(lab, reused, offset):
     require_flags(RWF_NOAPPEND)
     lab.up()

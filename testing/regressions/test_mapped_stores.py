@@ -9,7 +9,6 @@ import random
 import re
 import signal
 import struct
-import threading
 import time
 
 import pytest
@@ -986,6 +985,7 @@ def test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_sec
     expect(array.load(0, MIB) == before, "the kernel has spared the pinned pages")
 
 
+@known_issue("read-into-a-mapping-loses-the-bytes")
 def test_an_asynchronous_read_that_is_pinning_a_mapping_during_a_drop_is_not_lost_in_silence(lab):
     skip_before_linux_6_16()
     lab.up(mounts=3)
@@ -1011,33 +1011,6 @@ def test_an_asynchronous_read_that_is_pinning_a_mapping_during_a_drop_is_not_los
     os.pwrite(theirs, b"s", 0)
     lab.signal(signal.SIGCONT, "mount-2")
     expect_the_bytes_or_an_error(lab, array if read.outcome() == size else None)
-
-
-def test_an_asynchronous_read_into_ordinary_memory_works_after_a_drop_of_stored_pages(lab):
-    lab.up()
-    write_file(lab.path(1, "source"), b"s" * PAGE)
-    write_file(lab.path(1, "array"), bytes(PAGE))
-    source, array = (
-        os.open(lab.path(0, "source"), os.O_RDONLY | os.O_DIRECT),
-        Mapping(opened(lab.path(0, "array")), PAGE),
-    )
-    theirs, reader = os.open(lab.path(1, "array"), os.O_WRONLY), threading.get_native_id()
-
-    def write_once_the_reader_sleeps() -> None:
-        wait_until(lambda: b"State:\tS" in read_file(f"/proc/{reader}/status", 0, 200), "the reader sleeps")
-        os.pwrite(theirs, b"t", 0)
-
-    for turn in range(1, 6):
-        array.store(0, bytes([turn]) * PAGE)
-        if turn % 2:
-            array.sync()
-        writer = threading.Timer(0.1, write_once_the_reader_sleeps)
-        writer.start()
-        writer.join()
-        read = AsyncIo.read(source, PAGE, 0)
-        # From here on the process has a ring during each drop.
-        read.wait(destroys=False)
-        assert (read.buffer[:], array.load(0, 2)) == (b"s" * PAGE, bytes([ord("t"), turn]))
 
 
 @pytest.mark.skip_silent_witnesses
@@ -1170,8 +1143,7 @@ def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab
     lab.each("pause", *lab.servers())
     in_thread(lambda: AsyncIo.read(source, PAGE, 0).wait()).settle()
     lab.do("resume", "mount-2")
-    # A read that comes before the write waits for the servers, if the old bytes have left the host.
-    is_written = eventually(lambda: in_thread(os.pread, target, 1, last).outcome(0.5) == b"n", 10)
+    is_written = eventually(lambda: os.pread(target, 1, last) == b"n", 10)
     load = in_thread(array.load, last, 1)
     load.settle()
     lab.each("resume", *lab.servers())

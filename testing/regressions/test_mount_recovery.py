@@ -487,13 +487,12 @@ def test_killing_both_processes_ends_a_mount_that_is_following_a_move(lab):
 
 def test_a_stuck_unmount_delays_neither_the_last_flush_nor_a_second_signal(lab):
     """On older kernels an unmount can wait for a page. Here it waits for the mount point's file system."""
-    # Over io_uring, a thread that waits for a frozen mount cannot be killed.
-    lab.up("--flag=mount=--io-uring=false")
+    lab.up()
     point = lab.path(0, "directory/point")
     point.mkdir(parents=True)
     cluster = ["--managers", lab.flag("mount-0", "--managers"), "--credentials", lab.credentials("client")]
     mount = lab.spawn(lab.binary, "mount", *cluster, "--cache-mib=64", point)
-    wait_until(lambda: "mounted on" in mount.output(), "the inner mount has finished starting")
+    wait_until(point.is_mount, "the inner mount starts")
     os.write(os.open(point / "file", os.O_WRONLY | os.O_CREAT), b"unsynced")
     serving = Path(f"/proc/{mount.pid}/task/{mount.pid}/children").read_text().split()[0]
     lab.do("pause", "mount-0")

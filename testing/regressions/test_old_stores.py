@@ -100,12 +100,6 @@ def test_an_old_copy_of_etcd_is_refused_when_every_host_has_died_and_can_be_rest
     assert attempt(read_file, lab.path(0, "old")) == b"old"
 
 
-def make_more_than_witnesses_keep(lab):
-    """A store that lacks only the last change is completed, and not refused."""
-    os.mkdir(lab.path(0, "new"))
-    os.mkdir(lab.path(0, "newer"))
-
-
 def lose_the_last_write(lab, members, mounts, drives_know=False, servers=3):
     """A file is synced just before a power cut, in which these members lose it and these mounts die."""
     lab.up("--etcd", servers=servers)
@@ -117,7 +111,7 @@ def lose_the_last_write(lab, members, mounts, drives_know=False, servers=3):
         if file.exists()
     }
     lab.copy_disks(*members)
-    make_more_than_witnesses_keep(lab)
+    os.mkdir(lab.path(0, "new"))
     # Gives the member that keeps its disk time to apply the write, which it has logged already.
     time.sleep(1)
     command = lab.command_line("etcd-2")
@@ -236,7 +230,7 @@ def test_a_standby_that_has_outlived_the_power_cut_waits_for_the_witnesses_too(l
     lab.signal(signal.SIGSTOP, standby)
     lab.forget_logs(standby)
     lab.copy_disks(*ETCD)
-    make_more_than_witnesses_keep(lab)
+    os.mkdir(lab.path(0, "new"))
     lab.kill(*ETCD, leader, *MOUNTS)
     lab.signal(signal.SIGCONT, standby)
     first, others = make_one_server_no_witness(lab)
@@ -281,12 +275,11 @@ def test_a_standby_asks_the_witnesses_however_quickly_etcd_has_restarted(lab):
     stop_the_drives_learning(lab)
     # Lets the volume fall idle. A standby that has read past the copy needs no witness.
     time.sleep(3)
-    standby, leader = standby_and_leader(lab)
-    # The copy pauses etcd, after which a standby that ran could depose the leader.
-    lab.signal(signal.SIGSTOP, standby)
     lab.copy_disks(*ETCD)
+    standby, leader = standby_and_leader(lab)
+    lab.signal(signal.SIGSTOP, standby)
     log_before = lab.log(standby)
-    make_more_than_witnesses_keep(lab)
+    os.mkdir(lab.path(0, "new"))
     lab.signal(signal.SIGSTOP, leader, *MOUNTS)
     lab.signal(signal.SIGKILL, *ETCD)
     wait_until(lambda: not any(map(lab.is_running, ETCD)), "etcd is down")
@@ -308,7 +301,7 @@ def test_a_leader_that_was_deposed_before_the_power_cut_asks_the_witnesses(lab):
     write_file(lab.path(0, "later"), b"later")
     stop_the_drives_learning(lab)
     lab.copy_disks(*ETCD)
-    make_more_than_witnesses_keep(lab)
+    os.mkdir(lab.path(0, "new"))
     lab.kill(*ETCD, second, *MOUNTS)
     lab.roll_back(*ETCD)
     lab.signal(signal.SIGCONT, first)
@@ -319,11 +312,11 @@ def test_a_leader_that_was_deposed_before_the_power_cut_asks_the_witnesses(lab):
 def test_a_leader_that_outlives_the_power_cut_does_not_vouch_for_the_old_copy(lab):
     up_with_a_standby(lab)
     stop_the_drives_learning(lab)
+    lab.copy_disks(*ETCD)
     standby, leader = standby_and_leader(lab)
     lab.signal(signal.SIGSTOP, standby)
-    lab.copy_disks(*ETCD)
     log_before = lab.log(standby)
-    make_more_than_witnesses_keep(lab)
+    os.mkdir(lab.path(0, "new"))
     lab.kill(*ETCD, *MOUNTS)
     lab.signal(signal.SIGCONT, standby)
     lab.roll_back(*ETCD)
@@ -335,46 +328,19 @@ def test_a_leader_that_outlives_the_power_cut_does_not_vouch_for_the_old_copy(la
     expect_refusal_by(lab, standby, log_before)
 
 
-@pytest.mark.parametrize("drives_restart", [False, True])
-def test_a_change_that_only_the_witnesses_have_is_committed_again(lab, drives_restart):
-    lab.up("--etcd")
-    os.mkdir(lab.path(0, "old"))
-    (standby, leader), directory = standby_and_leader(lab), os.open(lab.path(0, "old"), os.O_RDONLY)
-    lab.kill(standby, *MANAGERS)
-
-    def is_kept(name: str) -> bool:
-        files = [lab.drive(server) / "positions-next" for server in lab.servers()]
-        return sum(file.exists() and name.encode() in file.read_bytes() for file in files) >= 2
-
-    # An attempt fails if another commit is in flight when etcd stops.
-    for name in (f"trusted.attempt-{number}" for number in range(10)):
-        lab.signal(signal.SIGSTOP, *ETCD)
-        change = in_thread(os.setxattr, directory, name, b"kept")
-        if eventually(lambda name=name: is_kept(name), 5):
-            break
-        lab.signal(signal.SIGCONT, *ETCD)
-        change.result()
-    assert is_kept(name)
-    lab.kill(*ETCD, leader, *MOUNTS, *lab.servers() * drives_restart)
-    start(lab, *ETCD, *LEADERS, *lab.servers() * drives_restart)
-    start(lab, "mount-1")
-    found = attempt(os.getxattr, lab.path(1, "old"), name)
-    expect(found == b"kept", f"the attribute is {found!r}")
-
-
 def serves_without(lab, count):
     """Whether the old copy is served while `count` witnesses are away, and no other server reboots."""
     lab.up("--etcd", servers=6)
     write_file(lab.path(0, "old"), b"old")
     stop_the_drives_learning(lab)
     lab.copy_disks(*ETCD)
+    files = {server: lab.drive(server) / "positions" for server in lab.servers()}
 
     def recorded():
-        files = {server: sorted(lab.drive(server).glob("positions*")) for server in lab.servers()}
-        return {server: tuple(map(Path.read_bytes, files[server])) for server in files}
+        return {server: file.read_bytes() for server, file in files.items() if file.exists()}
 
     before = recorded()
-    make_more_than_witnesses_keep(lab)
+    os.mkdir(lab.path(0, "new"))
     # On a busy machine, meta passes over a server that is slow.
     eventually(lambda: len(recorded().items() - before.items()) >= 3, 2)
     lab.kill(*ETCD, *METAS, *MOUNTS)
@@ -400,7 +366,7 @@ def test_two_witnesses_that_were_absent_do_not_vouch_for_the_store_without_the_t
     lab.copy_disks(*ETCD)
     assert not lab.path(0, "new").exists()
     lab.signal(signal.SIGSTOP, *absent)
-    assert attempt(make_more_than_witnesses_keep, lab) is None
+    assert attempt(os.mkdir, lab.path(0, "new")) is None
     lab.kill(*ETCD, *LEADERS, *MOUNTS, *lab.servers())
     lab.forget_logs(*METAS)
     lab.roll_back(*ETCD)

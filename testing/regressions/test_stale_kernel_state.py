@@ -32,7 +32,6 @@ from harness import (
     wait_until,
     write_file,
 )
-from harness.starving import inode_lock_held
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x4000, 4
 RWF_NOAPPEND = 0x20
@@ -639,27 +638,23 @@ def test_a_snapshot_of_a_moved_directory_can_be_read_beside_renames(lab):
     assert not renames.has_ended()
 
 
-def test_the_kernel_holds_a_rename_between_directories_behind_one_that_waits(lab):
-    """A kernel limit: the second rename sends no request."""
-
+@known_issue("waiting-rename-holds-up-other-renames", sometimes=True)
+def test_a_rename_in_a_volume_that_is_down_holds_up_no_other_volume(lab):
     def move(directory):
         os.rename(lab.path(0, f"{directory}/a/file"), lab.path(0, f"{directory}/b/file"))
 
-    def is_any_thread_in(function):
-        return any(function in str(attempt(it.read_text)) for it in Path("/proc/self/task").glob("*/stack"))
-
-    lab.up("--volumes=2", mounts=3)
+    lab.up("--volumes=2", mounts=1)
     for directory in ".", "volume-1":
         lab.path(0, f"{directory}/a").mkdir()
         lab.path(0, f"{directory}/b").mkdir()
         write_file(lab.path(0, f"{directory}/a/file"), b"data")
-    # The first rename takes the kernel's lock, and then waits for its file.
-    with inode_lock_held(lab, os.open(lab.path(0, "volume-1/a/file"), os.O_WRONLY)):
-        renames = [in_thread(move, "volume-1")]
-        wait_until(lambda: is_any_thread_in("vfs_rename"), "the first rename waits")
-        renames.append(in_thread(move, "."))
-        expect(not renames[1].has_ended(2), "the kernel no longer holds up the second rename")
-    expect([rename.outcome() for rename in renames] == [None, None], "a rename has failed")
+    # With these names cached, the rename waits for meta only once it has the kernel's lock.
+    for name in "a/file", "b":
+        lab.path(0, f"volume-1/{name}").stat()
+    lab.kill("meta-1")
+    in_thread(move, "volume-1").settle()
+    outcome = attempt(move, ".", seconds=20)
+    expect(outcome is None, f"a rename in the healthy volume gives {outcome!r}")
 
 
 @known_issue("removed-directory-or-fifo-gives-estale", sometimes=True)

@@ -333,12 +333,11 @@ def test_a_mount_for_syncfs_is_unmounted_although_nobody_serves_it(lab):
 
 def test_a_mount_for_syncfs_is_unmounted_although_its_serving_process_is_frozen(lab):
     up_with_syncfs(lab)
-    supervisor, serving = os.pidfd_open(lab.supervisor("mount-0")), lab.pid("mount-0")
+    supervisor = os.pidfd_open(lab.supervisor("mount-0"))
     lab.signal(signal.SIGSTOP, "mount-0")
     unmounted = attempt(libc.umount2, bytes(lab.path(0)), MNT_DETACH)
     expect(unmounted == 0, f"umount -l gives {unmounted}")
-    # Over io_uring the supervisor has done this, so the process may have exited.
-    attempt(os.kill, serving, signal.SIGCONT)
+    lab.signal(signal.SIGCONT, "mount-0")
     expect(select.select([supervisor], [], [], 30)[0], "the supervisor does not exit")
 
 
@@ -769,8 +768,7 @@ def test_an_outage_of_meta_costs_a_volumes_only_host_nothing(lab):
     lab.do("cut", "meta-1")
     time.sleep(3)
     looks = [in_thread(os.stat, path).settle(0.3) for path in elsewhere]
-    # Meta cannot reach the servers that extend the lease, so it cannot end it.
-    wait_until(lambda: "silent hosts keep their leases" in lab.log("meta-1"), "the host's lease is overdue")
+    wait_until(lambda: "session has expired" in lab.log("meta-1"), "the host's lease ends")
     lab.do("heal", "meta-1")
     sizes = [look.result().st_size for look in looks]
     outcome = attempt(os.fsync, descriptor)

@@ -57,9 +57,6 @@ pub fn run(options: &Options) -> Result<()> {
     if !unproven.is_empty() {
         losses += &format!("\n{spared}");
     }
-    for condition in status.conditions().iter().filter(|it| it.name == "log_unreadable") {
-        losses += &format!("\nAbandoning can LOSE EVERY NAME since the last backup: {}", condition.text);
-    }
     if !options.accept_data_loss {
         report(false, &losses)?;
         bail!(

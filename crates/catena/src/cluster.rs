@@ -21,8 +21,7 @@ pub struct Address {
     #[arg(value_name = "DIR")]
     lab: Option<PathBuf>,
     /// Every manager's address
-    #[arg(long, env = "CATENA_MANAGERS", value_name = "HOST:PORT,...", value_delimiter = ',')]
-    #[arg(value_parser = catena_wire::parse_address)]
+    #[arg(long, env = "CATENA_MANAGERS", value_name = "IP:PORT,...", value_delimiter = ',')]
     managers: Vec<SocketAddr>,
     /// The cluster's admin.pem
     #[arg(long, env = "CATENA_CREDENTIALS", value_name = "FILE")]
@@ -120,9 +119,6 @@ fn unanswered(error: catena_wire::Error) -> anyhow::Error {
     if error.is_permanent() {
         error.into()
     } else {
-        anyhow!(
-            "no manager answers: {error}; {CHECK_ADDRESSES}. Jobs may still be running: at format level 5, a chain serves for \
-             an hour without a manager, if all its members stay up. So do not restart a storage server meanwhile"
-        )
+        anyhow!("no manager answers: {error}; {CHECK_ADDRESSES}")
     }
 }

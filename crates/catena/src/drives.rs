@@ -1,4 +1,4 @@
-//! `catena drain`, `catena forget`, `catena confirm-off` and `catena drive`: add drives to a cluster, and remove them.
+//! `catena drain`, `catena forget` and `catena drive`: add drives to a cluster, and remove them.
 
 use std::time::{Duration, Instant};
 
@@ -40,15 +40,6 @@ pub struct Drain {
     /// Cancel the drain, and put the server or drive back into use
     #[arg(long, conflicts_with = "wait")]
     undo: bool,
-}
-
-#[derive(clap::Args)]
-pub struct Off {
-    #[command(flatten)]
-    address: Address,
-    /// The servers' names, as in `catena status`. If they are in fact running, hosts that reach them may read old data
-    #[arg(long, required = true, value_name = "NAME,...", value_delimiter = ',')]
-    servers: Vec<String>,
 }
 
 #[derive(clap::Subcommand)]
@@ -110,15 +101,6 @@ pub fn forget(selection: &Selection) -> Result<()> {
         format!("{drives} is forgotten, and its chains are being rebuilt.")
     };
     selection.report("forgotten", text)
-}
-
-pub fn confirm_off(Off { address, servers }: &Off) -> Result<()> {
-    address.connect()?.order(Admin::ConfirmOff(servers.clone()))?;
-    println!(
-        "The manager now counts {} as switched off. Repeat the command that it refused.",
-        servers.join(", ")
-    );
-    Ok(())
 }
 
 pub fn change(change: &Change) -> Result<()> {

@@ -25,26 +25,16 @@ pub struct Options {
     // journal/fsck.md covers the command but not this flag; see docs/monitoring.md.
     #[arg(long)]
     data: bool,
-    /// Check only names and link counts, and ask no storage server
-    // Spares a large cluster the listing of every chunk. Off because it finds no missing data. Turn it on while chains are
-    // down, or to check a namespace quickly. See journal/log-packs.md.
-    #[arg(long, conflicts_with = "data")]
-    names: bool,
     #[command(flatten)]
     output: Output,
 }
 
 pub fn run(options: &Options) -> Result<()> {
     let cluster = options.address.connect()?;
-    let depth = match options {
-        Options { data: true, .. } => Depth::Data,
-        Options { names: true, .. } => Depth::Names,
-        _ => Depth::Indexes,
-    };
-    let report = check(&options.address, &cluster, depth)?;
+    let report = check(&options.address, &cluster, if options.data { Depth::Data } else { Depth::Indexes })?;
     // The status only supplies the drives' names, so the findings are printed even without it.
     let status = cluster.status().unwrap_or_default();
-    options.output.report(&report, render(&report, &status, depth))?;
+    options.output.report(&report, render(&report, &status, options.data))?;
     ensure!(!report.findings.iter().any(|finding| finding.flaw.is_damage()), "damage was found");
     ensure!(
         report.unchecked.is_empty(),
@@ -72,7 +62,7 @@ pub fn check(address: &Address, cluster: &Cluster, depth: Depth) -> Result<Repor
     Ok(report)
 }
 
-fn render(report: &Report, status: &Status, depth: Depth) -> String {
+fn render(report: &Report, status: &Status, read_data: bool) -> String {
     let Report { inodes, chunks, copies, findings, unchecked, .. } = report;
     let by_flaw = findings.chunk_by(|one, next| one.flaw == next.flaw);
     let mut sections = Vec::from_iter(by_flaw.map(|findings| {
@@ -83,11 +73,7 @@ fn render(report: &Report, status: &Status, depth: Depth) -> String {
     }));
     let unchecked = Vec::from_iter(unchecked.iter().map(|(chain, reason)| format!("{chain}: {reason}")));
     sections.extend((!unchecked.is_empty()).then(|| list("Chains that could not be checked", unchecked)));
-    let depth = match depth {
-        Depth::Data => "every byte",
-        Depth::Names => "names only",
-        Depth::Indexes | Depth::ChainsInDoubt => "versions and checksums; --data reads every byte",
-    };
+    let depth = if read_data { "every byte" } else { "versions and checksums; --data reads every byte" };
     let verdict =
         if findings.iter().any(|finding| finding.flaw.is_damage()) { "" } else { " No damage was found." };
     let (inodes, chunks) = (plural(*inodes, "inode"), plural(*chunks, "chunk"));

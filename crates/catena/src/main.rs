@@ -19,7 +19,6 @@ mod notify;
 mod quota;
 mod remount;
 mod rollbacks;
-mod run;
 mod settings;
 mod snapshot;
 mod status;
@@ -62,13 +61,6 @@ enum Command {
     Mount(catena_mount::Config),
     /// Move a running mount to this release, or to new settings, without disturbing the programs that use it
     Remount(remount::Options),
-    /// Keep calls from hanging if a mount's whole service or container is killed. Run this outside it
-    Guard {
-        /// The directory on which the file system is, or will be, mounted
-        mount_point: PathBuf,
-    },
-    /// Run a program so that it reads Catena's mounts faster, through a preloaded library
-    Run(run::Options),
     /// Take, list, delete and restore read-only snapshots of a directory on a mount
     #[command(subcommand)]
     Snapshot(snapshot::Command),
@@ -86,8 +78,6 @@ enum Command {
     Drain(drives::Drain),
     /// Declare that a dead server or drive will never return, and rebuild its chains at once
     Forget(drives::Selection),
-    /// Confirm that silent servers are switched off, and not just cut off, when `trust`, `abandon` or `restore` asks for that
-    ConfirmOff(drives::Off),
     /// Add a drive to a running storage server, or remove one
     #[command(subcommand)]
     Drive(drives::Change),
@@ -224,8 +214,6 @@ fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
     let outcome = match command {
         Command::Mount(config) => catena_mount::run(config, &settings.text, notify::ready),
         Command::Remount(options) => remount::run(options),
-        Command::Guard { mount_point } => catena_mount::guard_mounts_on(&mount_point),
-        Command::Run(options) => return run::run(&options),
         Command::Snapshot(command) => snapshot::run(&command),
         Command::Status(options) => return status::run(&options),
         Command::Top(options) => top::run(&options),
@@ -235,7 +223,6 @@ fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
         Command::Drain(drain) => drives::drain(&drain),
         Command::Drive(change) => drives::change(&change),
         Command::Forget(selection) => drives::forget(&selection),
-        Command::ConfirmOff(off) => drives::confirm_off(&off),
         Command::Graft(graft) => graft::run(&graft),
         Command::Quota(options) => quota::run(&options),
         Command::Abandon(options) => abandon::run(&options),

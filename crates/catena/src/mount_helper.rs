@@ -39,7 +39,7 @@ const IGNORED: &[&str] = &[
 #[derive(clap::Parser)]
 #[command(name = NAME)]
 pub struct Request {
-    /// The managers as HOST:PORT,..., or the word catena for those in the configuration file
+    /// The managers as IP:PORT,..., or the word catena for those in the configuration file
     source: String,
     directory: PathBuf,
     /// ro, and any flag of `catena mount` without its dashes, such as config=FILE or read-ahead-mib=256
@@ -57,7 +57,7 @@ impl Request {
     pub fn arguments(&self) -> Result<Vec<OsString>> {
         let mut arguments = vec!["catena".to_string(), "mount".into()];
         if self.source != "catena" {
-            ensure!(self.source.contains(':'), "for the source, write catena or the managers' HOST:PORT,...");
+            ensure!(self.source.contains(':'), "for the source, write catena or the managers' IP:PORT,...");
             arguments.push(format!("--managers={}", self.source));
         }
         for option in self.options.iter().map(String::as_str) {

@@ -57,7 +57,7 @@ pub fn run(options: &Options) -> Result<()> {
         let reply =
             cluster.meta(&status, volume)?.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT);
         match reply.with_context(|| format!("no meta server leads volume {volume}"))?? {
-            Reply::Usage(usage) => Ok(Row { volume, usage: *usage, warnings: usage.warnings(volume) }),
+            Reply::Usage(usage) => Ok(Row { volume, usage, warnings: usage.warnings(volume) }),
             reply => bail!("the meta server answered {reply:?}"),
         }
     };

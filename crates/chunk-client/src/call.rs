@@ -6,13 +6,13 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use catena_types::{Chain, ChainId, Member};
 use catena_wire::storage::{Request, Response, Route};
 use catena_wire::{Lane, Opening};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::deadline::TICK;
+use crate::link_permits::Progress;
 use crate::liveness::{LivenessState, QUIET};
 use crate::{Deadline, Error, Shared};
 
@@ -32,15 +32,6 @@ pub fn route(chain: &Chain, member: Member) -> Route {
     Route { chain: chain.id, version: chain.version, target: member.target }
 }
 
-/// Where a write's bytes are.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Progress {
-    OnNetwork,
-    /// The server is not reading them.
-    HeldBack,
-    Arrived,
-}
-
 enum Link {
     Opening(Opening),
     Open(Lane),
@@ -55,7 +46,7 @@ pub struct Call<'a> {
     /// `None` once it has been queued on the lane.
     request: Option<Request>,
     /// What is left to send after the request. `None` once everything has been sent.
-    unsent: Option<Bytes>,
+    unsent: Option<&'a [u8]>,
     last_progress: Instant,
     began: Instant,
     is_large: bool,
@@ -63,53 +54,19 @@ pub struct Call<'a> {
     held_up_since: Option<Instant>,
 }
 
-/// A [`Call`] that has no bytes to send, and borrows nothing.
-pub struct PausedCall {
-    address: SocketAddr,
-    chain: Option<ChainId>,
-    link: Link,
-    request: Option<Request>,
-    is_sent: bool,
-}
-
-impl PausedCall {
-    /// The pause does not count as the server's silence.
-    pub fn resume(self, shared: &Shared) -> Call<'_> {
-        let (Self { address, chain, link, request, is_sent }, began) = (self, Instant::now());
-        let unsent = (!is_sent).then(Default::default);
-        Call {
-            shared,
-            address,
-            chain,
-            link,
-            request,
-            unsent,
-            last_progress: began,
-            began,
-            is_large: false,
-            held_up_since: None,
-        }
-    }
-}
-
 impl<'a> Call<'a> {
-    pub fn start(shared: &'a Shared, address: SocketAddr, request: Request) -> io::Result<Self> {
-        Self::start_with(shared, address, request, Bytes::new())
-    }
-
-    /// For a request that `bytes` follow.
-    pub fn start_with(
+    pub fn start(
         shared: &'a Shared,
         address: SocketAddr,
         request: Request,
-        bytes: Bytes,
+        bytes: &'a [u8],
     ) -> io::Result<Self> {
         let link = match shared.lanes.take_idle(address) {
             Some(lane) => Link::Open(lane),
             None => Link::Opening(shared.lanes.open(address)?),
         };
-        let (began, is_large) = (Instant::now(), bytes.len() >= LARGE_BYTES);
         let (chain, request, unsent) = (request.route().map(|route| route.chain), Some(request), Some(bytes));
+        let (began, is_large) = (Instant::now(), bytes.len() >= LARGE_BYTES);
         Ok(Self {
             shared,
             address,
@@ -143,7 +100,7 @@ impl<'a> Call<'a> {
         }
         if let Some(unsent) = &mut self.unsent {
             let before = unsent.len();
-            let done = lane.try_lend(unsent)?;
+            let done = lane.try_send(unsent)?;
             if unsent.len() < before {
                 self.last_progress = Instant::now();
             }
@@ -166,18 +123,6 @@ impl<'a> Call<'a> {
             self.last_progress = Instant::now();
         }
         Ok(received)
-    }
-
-    /// As [`Self::try_receive_bytes`], for up to so many bytes that nobody wants.
-    pub fn try_discard(&mut self, bytes: usize) -> io::Result<usize> {
-        let Link::Open(lane) = &mut self.link else { return Ok(0) };
-        lane.try_discard(bytes)
-    }
-
-    /// For a read.
-    pub fn pause(self) -> PausedCall {
-        let Self { address, chain, link, request, unsent, .. } = self;
-        PausedCall { address, chain, link, request, is_sent: unsent.is_none() }
     }
 
     /// What to poll after a `try_` method has made no progress.
@@ -223,15 +168,10 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// As [`Self::finish`], and tells a server that `wants_ack` that it may reuse the memory that it sent the answer from.
-    pub fn finish_read(mut self, wants_ack: bool) {
+    /// As [`Self::finish`], and tells the server that it may reuse the memory that it sent the answer from.
+    pub fn finish_with_ack(mut self) {
         let Link::Open(lane) = &mut self.link else { return };
-        if !wants_ack
-            || lane
-                .queue(&Request::Ack)
-                .and_then(|()| lane.try_send(&mut &[][..]))
-                .is_ok_and(|is_sent| is_sent)
-        {
+        if lane.queue(&Request::Ack).and_then(|()| lane.try_send(&mut &[][..])).is_ok_and(|is_sent| is_sent) {
             self.finish();
         }
     }
@@ -246,7 +186,7 @@ impl<'a> Call<'a> {
             if let Some(outcome) = self.try_complete(&is_wanted) {
                 return Ok(self.end(outcome));
             }
-            wait_for_any([&self], deadline)?;
+            wait_for_any([&self], MAX_TICK, deadline)?;
         }
     }
 
@@ -301,9 +241,10 @@ impl<'a> Call<'a> {
 /// Waits until one of the calls can go on, or is due to check its deadline and its server.
 pub fn wait_for_any<'c, 'a: 'c>(
     calls: impl IntoIterator<Item = &'c Call<'a>>,
+    max_tick: Duration,
     deadline: Deadline<'_>,
 ) -> Result<(), Error> {
-    let (mut interests, mut tick) = (Vec::new(), MAX_TICK);
+    let (mut interests, mut tick) = (Vec::new(), MAX_TICK.min(max_tick));
     for call in calls {
         deadline.check(format_args!("the storage server at {}", call.address))?;
         interests.push(call.interest());

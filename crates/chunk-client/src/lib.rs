@@ -9,26 +9,22 @@ mod counters;
 mod deadline;
 mod doubts;
 mod error;
-mod extensions;
 mod inspect;
-mod laggards;
+mod link_permits;
 mod list;
 mod liveness;
 mod load;
-mod pace;
 mod placement;
 mod read;
 mod relay;
-pub mod simulated;
 mod slow_links;
 mod table;
-mod together;
 mod witnesses;
 mod write;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use catena_types::{Chain, ChainId, ChunkId, Epoch, FormatLevel, InodeId, Operation, Payload, Version};
@@ -41,18 +37,16 @@ pub use counters::Counters;
 pub use deadline::Deadline;
 pub use doubts::Arbiter;
 pub use error::Error;
-pub use extensions::Extension;
 use parking_lot::{Mutex, RwLock};
 pub use read::coalesce::coalescer;
-pub use read::{Ahead, Outcome, Piece};
+pub use read::{Outcome, Piece};
 pub use relay::Relay;
 pub use witnesses::WitnessCalls;
 
 use crate::backlog::Backlog;
-use crate::laggards::Laggards;
+use crate::link_permits::LinkPermits;
 use crate::liveness::Liveness;
 use crate::load::Load;
-use crate::pace::Pace;
 use crate::slow_links::SlowLinks;
 use crate::table::Table;
 use crate::write::WritePermits;
@@ -63,8 +57,6 @@ use crate::write::WritePermits;
 pub struct ChunkClient(Arc<Shared>);
 
 struct Shared {
-    /// For background tasks.
-    itself: Weak<Self>,
     table: Table,
     lanes: LanePool,
     liveness: Liveness,
@@ -72,13 +64,11 @@ struct Shared {
     backlog: Mutex<Backlog>,
     slow_links: Mutex<SlowLinks>,
     recent: Mutex<read::Recent>,
-    crowd: read::Crowd,
     /// Calls to `read` in progress.
     reads: AtomicUsize,
     coalesced_ranges: Mutex<read::CoalescedRanges>,
     write_permits: WritePermits,
-    pace: Mutex<Pace>,
-    laggards: Mutex<Laggards>,
+    link_permits: LinkPermits,
     relay_history: relay::RelayHistory,
     repairs: read::Repairs,
     cleared: RwLock<doubts::Cleared>,
@@ -95,8 +85,7 @@ impl ChunkClient {
     pub fn reporting_as(reporter: Reporter, endpoint: &Endpoint, managers: &[SocketAddr]) -> Self {
         let lanes = LanePool::new(endpoint);
         let manager = LeaderClient::new(endpoint, managers);
-        Self(Arc::new_cyclic(|itself| Shared {
-            itself: itself.clone(),
+        Self(Arc::new(Shared {
             table: Table::follow(manager.clone(), reporter),
             liveness: Liveness::new(lanes.clone(), manager),
             lanes,
@@ -104,12 +93,10 @@ impl ChunkClient {
             backlog: Mutex::default(),
             slow_links: Mutex::default(),
             recent: Mutex::default(),
-            crowd: read::Crowd::default(),
             reads: AtomicUsize::new(0),
             coalesced_ranges: Mutex::default(),
             write_permits: WritePermits::new(),
-            pace: Mutex::default(),
-            laggards: Mutex::default(),
+            link_permits: LinkPermits::default(),
             relay_history: relay::RelayHistory::default(),
             repairs: read::Repairs::default(),
             cleared: RwLock::default(),
@@ -236,37 +223,10 @@ impl ChunkClient {
         placement::has_better_alternative(&self.0, chain)
     }
 
-    /// Whether the chain has a member, but takes no writes until another copy has been made or compared.
-    pub fn lacks_copies(&self, chain: ChainId) -> bool {
-        self.chain(chain).is_some_and(|chain| !chain.members.is_empty() && !chain.takes_writes())
-    }
-
-    /// If `chain` [lacks copies](Self::lacks_copies), another that takes writes and is not `barred`.
-    pub fn substitute_for(&self, chain: ChainId, barred: &[ChainId]) -> Option<ChainId> {
-        let other = self.lacks_copies(chain).then(|| self.choose_chains(1, barred).pop())??;
-        (other != chain && !self.lacks_copies(other) && !self.has_gone_silent(other)).then_some(other)
-    }
-
-    /// For how long this client has known the chain's present version.
-    pub fn unchanged_for(&self, chain: ChainId) -> Duration {
-        let learned_at = self.0.table.view().learned_at(chain);
-        catena_types::Moment::now() - learned_at
-    }
-
     /// Whether even pings have lately been slow, which means that links are saturated. A hedge would then delay
     /// everyone.
     pub fn links_are_full(&self) -> bool {
         self.0.liveness.probes_are_slow(Instant::now())
-    }
-
-    /// How many large writes the network can carry at once without delaying other calls. `None` if none has lately measured it.
-    pub fn room_on_network(&self) -> Option<usize> {
-        self.0.pace.lock().limit(Instant::now())
-    }
-
-    /// How many large writes have been sent and not yet answered.
-    pub fn large_writes_in_progress(&self) -> usize {
-        self.0.pace.lock().writes_in_progress()
     }
 
     /// Whether the manager advises against one of the chain's targets. That advice rests on the drives' own reports,

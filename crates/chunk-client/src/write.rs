@@ -16,10 +16,10 @@ use catena_wire::meta::{RelayedWrite, VolumeId};
 use catena_wire::storage::{Read, Request, Response};
 use parking_lot::{Condvar, Mutex};
 
-use crate::call::{Call, CallOutcome, Progress, route, wait_for_any};
+use crate::call::{Call, CallOutcome, route, wait_for_any};
 use crate::deadline::{Backoff, TICK};
+use crate::link_permits::{LinkPermit, Progress};
 use crate::liveness::LivenessState;
-use crate::pace::MIN_MEASURED_BYTES;
 use crate::slow_links::HEDGE_AFTER;
 use crate::{Deadline, Error, Shared, doubts, relay};
 
@@ -45,9 +45,6 @@ pub struct Change<'a> {
 }
 
 pub fn write(shared: &Shared, change: Change<'_>, deadline: Deadline<'_>) -> Result<Version, Error> {
-    if let Some(chains) = crate::simulated::chains() {
-        return crate::simulated::write(chains, shared, change, deadline);
-    }
     let was_refused = Cell::new(false);
     let outcome = write_with_retries(shared, change, deadline, RETRY_WHEN_FULL_FOR, &was_refused);
     let has_no_space = matches!(outcome, Err(Error::Refused { refusal: Refusal::NoSpace, .. }));
@@ -144,7 +141,7 @@ struct Writing<'a> {
     was_refused_for_space: &'a Cell<bool>,
 }
 
-impl Writing<'_> {
+impl<'a> Writing<'a> {
     /// Makes one attempt. `None` means that the write should be retried.
     fn attempt(&mut self, chain: &Chain) -> Result<Option<Version>, Error> {
         let has_enough =
@@ -248,15 +245,6 @@ impl Writing<'_> {
         let call_outcome = self.send_and_hedge(chain, head, entry, write);
         let (bytes, now) = (payload.bytes().len(), Instant::now());
         self.shared.backlog.lock().end_write(&servers);
-        if bytes >= CHUNK_BYTES as usize / 2 {
-            let mut laggards = self.shared.laggards.lock();
-            match &call_outcome {
-                Ok(CallOutcome::Answered(Response::Written { .. })) => {
-                    laggards.record_answer(&servers, now - began, now)
-                }
-                _ => laggards.record_abandoned(&servers, now - began, now),
-            }
-        }
         let mut load = self.shared.load.lock();
         load.end_write(&path);
         match &call_outcome {
@@ -281,9 +269,15 @@ impl Writing<'_> {
         let (shared, payload) = (self.shared, self.change.payload);
         let start = |entry: Member| {
             let request = Request::write(route(chain, entry), write, payload, check_kind(shared));
-            Call::start_with(shared, entry.address, request, payload.bytes().clone()).ok()
+            Call::start(shared, entry.address, request, payload.bytes()).ok()
         };
-        let mut transfer = (payload.bytes().len() >= MIN_MEASURED_BYTES).then(|| Transfer::begin(shared));
+        let mut permit = None;
+        if payload.bytes().len() == CHUNK_BYTES as usize {
+            permit = self.take_link_permit(chain, entry)?;
+            if permit.is_none() {
+                return Ok(CallOutcome::Unsent);
+            }
+        }
         let (mut first, mut hedge, mut is_hedged) = (start(entry), None::<Call>, false);
         let (began, mut outcome) = (Instant::now(), CallOutcome::Unsent);
         loop {
@@ -300,7 +294,7 @@ impl Writing<'_> {
             let hedge_age = hedge.as_ref().map_or(Duration::ZERO, |call| call.age(now));
             outcome = advance(&mut first, is_wanted).unwrap_or(outcome);
             if matches!(outcome, CallOutcome::Answered(Response::Written { .. })) {
-                transfer.iter_mut().for_each(|transfer| transfer.record_answer(now));
+                permit.iter_mut().for_each(|permit| _ = permit.record(Progress::Arrived, now));
                 hedge.into_iter().for_each(Call::abort);
                 return Ok(outcome);
             }
@@ -319,27 +313,30 @@ impl Writing<'_> {
                 }
                 return Ok(outcome);
             }
-            if let Some((transfer, call)) = transfer.as_mut().zip(first.as_ref()) {
-                transfer.observe(call, now);
-            }
-            wait_for_any(first.iter().chain(&hedge), self.deadline)?;
+            permit.take_if(|permit| !first.as_ref().is_some_and(|call| permit.record(call.progress(), now)));
+            let max_tick = permit.as_ref().map_or(Duration::MAX, LinkPermit::max_tick);
+            wait_for_any(first.iter().chain(&hedge), max_tick, self.deadline)?;
         }
+    }
+
+    /// Gives `None` if the write should now take another way.
+    fn take_link_permit(&self, chain: &Chain, entry: Member) -> Result<Option<LinkPermit<'a>>, Error> {
+        let shared = self.shared;
+        let is_slow = || shared.slow_links.lock().is_slow(entry.address, Instant::now());
+        let was_slow = is_slow();
+        shared.link_permits.take(entry.address, self.deadline, || {
+            shared.table.chain(chain.id).is_some_and(|now| now.version == chain.version)
+                && shared.liveness.state(entry.address, Instant::now()) != LivenessState::Down
+                && is_slow() == was_slow
+        })
     }
 
     /// Checks with an empty read that the head is serving, so that megabytes are not sent only to be refused.
     fn head_serves(&self, chain: &Chain, head: Member) -> Result<bool, Error> {
         let (route, chunk) = (route(chain, head), self.change.chunk);
-        let read = Read {
-            route,
-            chunk,
-            offset: 0,
-            length: 0,
-            cached_version: None,
-            verify: false,
-            is_hot: false,
-            is_settled: false,
-        };
-        let Ok(call) = Call::start(self.shared, head.address, Request::Read(read)) else {
+        let read =
+            Read { route, chunk, offset: 0, length: 0, cached_version: None, verify: false, is_hot: false };
+        let Ok(call) = Call::start(self.shared, head.address, Request::Read(read), &[]) else {
             return Ok(false);
         };
         let began = Instant::now();
@@ -401,60 +398,9 @@ impl Writing<'_> {
         {
             return false;
         }
-        // Chains serve without the manager, but it can replace a full member only once it is back.
-        if self.shared.table.view().is_manager_away() {
-            self.first_found_full = None;
-        }
         let space = self.shared.table.view().space;
         let since = self.first_found_full.get_or_insert_with(Instant::now);
         space.free_bytes > space.capacity_bytes / 50 && since.elapsed() < self.retry_when_full_for
-    }
-}
-
-/// Tells the [`Pace`](crate::pace::Pace) how long one large write has spent on the network.
-struct Transfer<'a> {
-    shared: &'a Shared,
-    /// How many were in progress when it began. `None` once it has been recorded.
-    writes: Option<usize>,
-    began: Instant,
-    last_on_network: Instant,
-}
-
-impl<'a> Transfer<'a> {
-    fn begin(shared: &'a Shared) -> Self {
-        let began = Instant::now();
-        Self { shared, writes: Some(shared.pace.lock().begin_write(began)), began, last_on_network: began }
-    }
-
-    /// Call at every step. Where links have room, the wait after its arrival is for the drives, and does not count.
-    fn observe(&mut self, call: &Call<'_>, now: Instant) {
-        let has_left_network = match self.writes.map(|_| call.progress()) {
-            Some(Progress::OnNetwork) => return self.last_on_network = now,
-            // A slow network closes the server's window too, but only for moments.
-            Some(Progress::HeldBack) => now - self.last_on_network >= HEDGE_AFTER,
-            progress => progress == Some(Progress::Arrived),
-        };
-        if has_left_network && !self.shared.liveness.probes_are_slow(now) {
-            self.record(Duration::ZERO);
-        }
-    }
-
-    /// Among full links a later hop may be the slowest. The hops overlap, so one takes about half of the whole time.
-    fn record_answer(&mut self, now: Instant) {
-        let are_links_full = self.shared.liveness.probes_are_slow(now);
-        self.record(if are_links_full { (now - self.began) / 2 } else { Duration::ZERO });
-    }
-
-    fn record(&mut self, at_least: Duration) {
-        if let Some(writes) = self.writes.take() {
-            self.shared.pace.lock().record_transfer(writes, at_least.max(self.last_on_network - self.began));
-        }
-    }
-}
-
-impl Drop for Transfer<'_> {
-    fn drop(&mut self) {
-        self.shared.pace.lock().end_write(Instant::now());
     }
 }
 
@@ -489,11 +435,11 @@ struct PermitState {
     newest_seen: HashMap<ChainId, Version>,
 }
 
-pub struct WritePermit<'a> {
+struct WritePermit<'a> {
     write_permits: &'a WritePermits,
     key: (ChainId, ChunkId),
-    pub request: RequestId,
-    pub newest_seen: Version,
+    request: RequestId,
+    newest_seen: Version,
 }
 
 impl WritePermits {
@@ -509,23 +455,13 @@ impl WritePermits {
                 deadline.check(format_args!("an earlier write to chain {chain}"))
             })?;
         }
-        Ok(self.issue(&mut state, chain, chunk))
-    }
-
-    /// `None` if a write to the chunk is in progress.
-    pub fn try_take(&self, chain: ChainId, chunk: ChunkId) -> Option<WritePermit<'_>> {
-        let mut state = self.state.lock();
-        state.taken.insert((chain, chunk)).then(|| self.issue(&mut state, chain, chunk))
-    }
-
-    fn issue(&self, state: &mut PermitState, chain: ChainId, chunk: ChunkId) -> WritePermit<'_> {
         state.last_sequence += 1;
         let request = RequestId { client: self.client, sequence: state.last_sequence };
         let newest_seen = state.newest_seen.get(&chain).copied().unwrap_or_default();
-        WritePermit { write_permits: self, key: (chain, chunk), request, newest_seen }
+        Ok(WritePermit { write_permits: self, key: (chain, chunk), request, newest_seen })
     }
 
-    pub fn record_version(&self, chain: ChainId, version: Version) {
+    fn record_version(&self, chain: ChainId, version: Version) {
         let mut state = self.state.lock();
         let newest = state.newest_seen.entry(chain).or_default();
         *newest = version.max(*newest);

@@ -5,7 +5,6 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use catena_types::InodeId;
-use catena_types::sabotage::Bug;
 use catena_wire::meta::{
     self, AfterCommit, Kind, Operation, Owners, Ownership, Reply, SetIdRule, SetTime, Timestamp, Want,
     XattrMode,
@@ -162,7 +161,6 @@ impl From<AttributeChanges> for meta::AttributeChanges {
             clear_set_id,
             if_owned_by,
             then_own: false,
-            is_from_owner: false,
         }
     }
 }
@@ -341,7 +339,7 @@ impl Core {
         let outcome = self.apply_changes(inode, file, changes);
         if changes.size.is_some() && outcome.is_ok() {
             // Also after a shrink, so that no follower is still about to give its kernel an older, larger size.
-            self.announce_if_followed(inode, &mut inode.state.lock(), None);
+            self.announce_size(inode, &mut inode.state.lock(), None);
         }
         outcome
     }
@@ -358,7 +356,7 @@ impl Core {
         // Without ownership, earlier write-backs can be applied only after the drop.
         inode.await_write_backs_while(&mut state, |state| !is_under_pages || state.owner.is_some())?;
         if changes.size.is_some() {
-            self.check_no_lost_lock(&mut state, file)?;
+            self.check_no_lost_lock(&mut state)?;
         }
         let errors_at_start = state.errors.counts();
         let check = |state: &State| match file {
@@ -367,12 +365,7 @@ impl Core {
             None => Ok(()),
         };
         check(&state)?;
-        if state.has_just_got(&changes) && inode.session.is_valid() {
-            return Ok(state.attributes);
-        }
-        if self.propose_with_time(inode, &mut state, changes)?
-            || self.grow_as_owner(inode, &mut state, &changes)?
-        {
+        if self.grow_as_owner(inode, &mut state, &changes)? {
             drop(state);
             return self.status(inode).map_err(Error::after_partial_change);
         }
@@ -414,34 +407,18 @@ impl Core {
     ) -> Result<(Box<meta::InodeInfo>, bool)> {
         let ends_mode =
             (changes.size.is_some() || changes.modified.is_some()) && state.mode != meta::LeaseMode::None;
-        if ends_mode && state.owner.is_some() && !state.pages.have_existed() {
-            self.committing(inode, state, |core, inode, state| {
-                core.give_up_mode(inode, state, AfterCommit::Release).map(drop)
-            })?;
-        }
         let release = ends_mode.then(|| self.give_up_mode(inode, state, AfterCommit::Release)).transpose()?;
-        let (ended_epoch, entry) = (state.ended_epoch, state.entries.last().cloned());
-        let changes = meta::AttributeChanges { is_from_owner: state.owner.is_some(), ..changes };
+        let ended_epoch = state.ended_epoch;
         let (reply, ticket) = Guard::unlocked(state, || {
             let releases = release.into_iter().chain(self.release_early(inode, true, false)).collect();
-            let operation = Operation::SetAttributes { inode: inode.id, changes, entry: entry.clone() };
-            inode.session.call_checking(releases, operation, || {
-                if Bug::WaitingCallIgnoresLostLock.is_on() { Ok(()) } else { check(&inode.state.lock()) }
-            })
+            let operation = Operation::SetAttributes { inode: inode.id, changes };
+            inode.session.call_checking(releases, operation, || check(&inode.state.lock()))
         })?;
-        let (info, entry) = match reply {
-            Reply::InodeInfo(info) => (info, None),
-            Reply::Found(found) => (Box::new(found.info), entry),
-            _ => return Err(Error::unexpected_reply()),
-        };
+        let Reply::InodeInfo(info) = reply else { return Err(Error::unexpected_reply()) };
         // The reply can overtake that to the commit with which another thread has given the file up.
         inode.wait_while(state, |state| state.is_giving_up_mode).map_err(Error::after_partial_change)?;
-        if self.apply_info(inode, state, &info, ticket.sent)
-            && let Some((parent, name)) = entry.filter(|_| info.names)
-        {
-            self.inodes.add_entry(inode.id, state, parent, &name);
-        }
-        Ok((info, state.ended_epoch == ended_epoch && !state.is_mode_ending()))
+        self.apply_info(inode, state, &info, ticket.sent);
+        Ok((info, state.ended_epoch == ended_epoch))
     }
 }
 

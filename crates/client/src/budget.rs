@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use catena_os::{Condvar, Mutex, MutexGuard, clock};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::interrupt;
 
@@ -42,7 +42,7 @@ impl Ledger {
     fn set_used(&mut self, bytes: usize) {
         self.used_bytes = bytes;
         if let Some(last_activity) = &mut self.last_activity {
-            *last_activity = clock::now();
+            *last_activity = Instant::now();
         }
     }
 }
@@ -56,7 +56,7 @@ impl Budget {
     /// As [`Self::new`], but it also measures [`Self::idle_time`].
     pub fn timed(limit_bytes: usize) -> Arc<Self> {
         let budget = Self::new(limit_bytes);
-        budget.ledger.lock().last_activity = Some(clock::now());
+        budget.ledger.lock().last_activity = Some(Instant::now());
         budget
     }
 
@@ -72,7 +72,7 @@ impl Budget {
 
     /// How long ago bytes were last taken or returned. Zero unless the budget is [`Self::timed`].
     pub fn idle_time(&self) -> Duration {
-        self.ledger.lock().last_activity.map_or(Duration::ZERO, clock::since)
+        self.ledger.lock().last_activity.map_or(Duration::ZERO, |at| at.elapsed())
     }
 
     /// Whether taking this much would go past the limit, overdraft aside.
@@ -201,7 +201,7 @@ impl Drop for Credit {
 
 #[cfg(test)]
 mod tests {
-    use catena_os::{mpsc, thread};
+    use std::sync::mpsc;
 
     use rustix::io::Errno;
 
@@ -212,8 +212,8 @@ mod tests {
     fn a_waiting_large_request_is_not_overtaken() {
         let budget = Budget::new(10);
         let held = budget.try_take(6).unwrap();
-        let (waiting, is_waiting) = mpsc::sync_channel(1);
-        thread::scope(|scope| {
+        let (waiting, is_waiting) = mpsc::channel();
+        std::thread::scope(|scope| {
             let large = scope.spawn(|| budget.take(10, || waiting.send(()).unwrap()));
             is_waiting.recv().unwrap();
             assert!(budget.try_take(1).is_none());

@@ -3,12 +3,11 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Counters};
-use catena_os::mpsc::{self, RecvTimeoutError};
-use catena_os::thread;
 use catena_recovery::RecoveryTable;
 use catena_types::{InodeId, default_host_cache_mib};
 use catena_wire::meta::{self, AfterCommit, Reply, Request, VolumeId};
@@ -38,8 +37,7 @@ pub struct Config {
     #[arg(long, value_name = "FILE")]
     pub credentials: PathBuf,
     /// The addresses of all the managers
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
-    #[arg(value_parser = catena_wire::parse_address)]
+    #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',', required = true)]
     pub managers: Vec<SocketAddr>,
     /// The address that outgoing connections come from
     #[arg(long, value_name = "IP")]
@@ -138,7 +136,8 @@ struct StopOnDrop(Arc<Core>);
 
 impl Drop for StopOnDrop {
     fn drop(&mut self) {
-        self.0.crash();
+        self.0.recovery.close();
+        self.0.sessions.stop();
     }
 }
 
@@ -218,24 +217,19 @@ impl Client {
     pub fn prepare_without_cluster(config: Config) -> Result<Prepared> {
         let credentials =
             Credentials::load(&config.credentials).map_err(|error| Error::io(error.to_string()))?;
-        Ok(Self::prepare_as(credentials, config))
-    }
-
-    /// As [`Client::prepare_without_cluster`], with credentials that come from no file.
-    pub fn prepare_as(credentials: Credentials, config: Config) -> Prepared {
         let endpoint = Endpoint::new(credentials)
             .with_source_ip(config.source_ip)
             .with_encrypt_bulk(config.encrypt_bulk)
             .with_congestion_control(config.congestion_control.clone());
         let sessions = Arc::<SessionTable>::default();
         let io = ChunkIo::new(ChunkClient::new(&endpoint, &config.managers), sessions.clone());
-        Prepared { config, endpoint, sessions, io }
+        Ok(Prepared { config, endpoint, sessions, io })
     }
 
     /// The capacity and free space of the volume that holds `inode`.
     pub fn statfs(&self, inode: InodeId) -> Result<Usage> {
         let usage = match self.core.session(VolumeId::of(inode))?.ask(&Request::Usage) {
-            Ok(Reply::Usage(usage)) => *usage,
+            Ok(Reply::Usage(usage)) => usage,
             Ok(_) => return Err(Error::unexpected_reply()),
             // `df` always asks about the root, even if this client may not read the root volume.
             Err(error) if error.is(meta::Error::Forbidden) => meta::Usage::default(),
@@ -271,11 +265,6 @@ impl Client {
 
     pub fn credentials(&self) -> Credentials {
         self.core.endpoint.credentials.clone()
-    }
-
-    /// Stops at once, as dropping the last clone does. The calls that are running fail.
-    pub fn crash(&self) {
-        self.core.crash();
     }
 
     /// Makes every write durable and gives up every lease and lock. Fails if a write was dropped, now or earlier, and
@@ -316,11 +305,6 @@ impl Core {
             raise_size: OnceLock::new(),
             refuses_pages: AtomicBool::new(false),
         }
-    }
-
-    fn crash(&self) {
-        self.recovery.close();
-        self.sessions.stop();
     }
 
     /// A write that passes this check after it was buffered will be flushed by [`Client::shutdown`].
@@ -415,7 +399,7 @@ impl Core {
             if !std::mem::replace(&mut has_warned, true) {
                 tracing::error!("calls wait for the cluster: {error}");
             }
-            thread::sleep(crate::interrupt::POLL_INTERVAL);
+            std::thread::sleep(crate::interrupt::POLL_INTERVAL);
         }
     }
 
@@ -428,6 +412,6 @@ impl Core {
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<()> {
-    let thread = thread::Builder::new().name(name.into()).spawn(work);
+    let thread = std::thread::Builder::new().name(name.into()).spawn(work);
     thread.map(drop).map_err(|error| Error::io(format!("cannot start the {name} thread: {error}")))
 }

@@ -102,11 +102,6 @@ impl Error {
         if has_changed { self.after_partial_change() } else { self }
     }
 
-    /// For a change whose caller has been killed. It may have taken effect.
-    pub(crate) fn abandoned() -> Self {
-        Self::io("the caller was killed while meta did not answer")
-    }
-
     pub(crate) fn unexpected_reply() -> Self {
         Self::io("the meta server's reply does not fit the request; check that versions match")
     }

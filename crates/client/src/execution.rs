@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_os::thread;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{InodeInfo, Kind, Operation, Purpose, Serial};
 
@@ -37,8 +36,7 @@ pub(crate) struct Execution {
 
 impl Execution {
     pub fn adopt(&mut self, info: &InodeInfo) {
-        // Meta does not query a client that has only a tree lease.
-        self.is_ruled_out = !info.is_executed && !info.is_covered && info.serial > self.queried;
+        self.is_ruled_out = !info.is_executed && info.serial > self.queried;
     }
 
     pub fn is_claimed(&self) -> bool {
@@ -119,7 +117,7 @@ impl Core {
         (state.execution.is_ruled_out, state.execution.queried) = (false, state.execution.queried.max(query));
         state.remember_until = inode.session.latest();
         while state.is_open_to(purpose) && Moment::now() < gives_up_at {
-            Guard::unlocked(&mut state, || thread::sleep(POLL_INTERVAL));
+            Guard::unlocked(&mut state, || std::thread::sleep(POLL_INTERVAL));
         }
         if state.is_open_to(purpose) {
             self.await_releases(&mut state);

@@ -5,9 +5,8 @@
 
 use std::sync::Arc;
 
-use catena_types::sabotage::Bug;
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Operation, Reply, Serial, Unsynced, Want};
+use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Operation, Reply, Serial, Want};
 use rustix::io::Errno;
 
 use crate::client::Core;
@@ -33,18 +32,14 @@ impl Client {
         creator: Creator,
         options: OpenOptions,
     ) -> Result<(Attributes, Handle)> {
-        let unsynced = unsynced_by(options.sync, options.append);
+        let unsynced = unsynced_by(options.sync);
         loop {
             let new = NewInode { wants_ownership: options.write, unsynced, ..creator.new_inode(Kind::File) };
-            let began = Moment::now();
             match self.core.create(parent, name, new) {
                 Ok((inode, attributes)) => {
                     let options = OpenOptions { truncate: false, ..options };
-                    if let Some(owner) = inode.state.lock().owner.as_mut() {
-                        owner.changed_at = Some(began);
-                        if !options.sync {
-                            owner.record_announced();
-                        }
+                    if let Some(owner) = inode.state.lock().owner.as_mut().filter(|_| !options.sync) {
+                        owner.record_announced();
                     }
                     let handle = self.core.open(inode, Kind::File, options);
                     return Ok((attributes, handle.map_err(Error::after_partial_change)?));
@@ -138,14 +133,8 @@ impl Client {
         let file = self.core.handles.get(handle)?;
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
-        let is_log = file.is_appender() && !state.errors.has_lasting_unreported();
-        // An append that fails reports the loss as any sync does, and so clears it.
-        if !covers_others && is_log && file.check_appends(state).is_ok() {
-            return Ok(());
-        }
         // Meta knows of this client's dropped writes too, and they must be reported only once.
-        let dropped = if covers_others && !Bug::SyncIgnoresOtherHosts.is_on() || state.errors.has_unreported()
-        {
+        let dropped = if covers_others || state.errors.has_unreported() {
             sync_at_meta(&file, state)
         } else {
             Ok(None)
@@ -246,10 +235,6 @@ impl State {
     pub fn record_opened(&mut self, options: OpenOptions) {
         self.opens += 1;
         self.writable_opens += u32::from(options.write);
-        if options.write {
-            // A store to a mapping changes the file with no request.
-            self.data.loans.revoke();
-        }
     }
 
     fn record_closed(&mut self, options: OpenOptions) {
@@ -284,10 +269,10 @@ impl Core {
         self.handles.save_known_loss(&file);
         if options.write {
             let mut state = inode.state.lock();
-            let outcome = match options.append {
-                true => self.become_appender(&file, &mut state),
-                false => inode.declare_interest(&mut state),
-            };
+            let mut outcome = inode.become_writer(&mut state);
+            if options.append {
+                outcome = outcome.and_then(|()| self.become_appender(&file, &mut state));
+            }
             drop(state);
             outcome.inspect_err(|_| self.abandon_open(&file))?;
         }
@@ -335,13 +320,13 @@ impl Core {
     fn close(self: &Arc<Self>, file: &OpenFile, closing: Closing) -> Result<()> {
         let state = &mut file.lock_in_valid_session()?;
         if state.writable_opens == 1 {
-            state.interests.record_closed();
+            state.writer_reports.record_closed();
             self.inodes.watch(&file.inode, state);
         }
         self.committing(&file.inode, state, move |core, inode, state| {
             core.sync_to_close(inode, state, closing)
         })?;
-        file.inode.withdraw_interest(state);
+        file.inode.withdraw_as_writer(state);
         file.check_safe(state)
     }
 
@@ -363,13 +348,7 @@ impl Core {
         if !steps_down || state.writable_opens != 1 {
             return self.sync(inode, state);
         }
-        let (at_risk, now) = (state.buffered_writes_at_risk(), Moment::now());
-        if at_risk == Unsynced::Appends {
-            state.reopened.record_close(now);
-        }
-        if state.reopened.lingers(now) && self.propose_appends(inode, state)?
-            || closing == Closing::KernelFlush && self.propose_first_chunk(inode, state)?
-        {
+        if closing == Closing::KernelFlush && self.propose(inode, state)? {
             return Ok(());
         }
         self.step_down(inode, state)?;

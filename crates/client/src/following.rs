@@ -4,19 +4,16 @@
 //! and **a call that changes the size of a file returns only once every follower has raised its kernel's size.**
 //!
 //! A client with a cached or owned lease follows at no cost, since nobody else can write. It tells meta when it gives
-//! that lease up. A writer likewise pays nothing until meta says that another client follows. Once a file keeps growing,
-//! its readers [stop following](crate::inflation).
+//! that lease up. A writer likewise pays nothing until meta says that another client follows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_os::thread;
-use catena_types::{Feature, InodeId};
-use catena_wire::meta::{InodeInfo, Operation, Reply, Serial};
+use catena_types::InodeId;
+use catena_wire::meta::{InodeInfo, Operation, Serial};
 
 use crate::client::Core;
-use crate::inflation::Inflation;
 use crate::inode::{Guard, Inode, State};
 use crate::{Client, Handle, Result};
 
@@ -42,30 +39,11 @@ pub(crate) struct Following {
     announced: (u64, u64),
     /// When this client last set the size. The size in an earlier notice may be too large.
     pub resized: Serial,
-    pub inflation: Inflation,
-    /// As meta last said.
-    pub is_growing: bool,
-    /// The notices of new sizes since the last pin.
-    pub notices: u32,
-    /// See [`Client::take_size_notice`].
-    has_had_notice: bool,
 }
 
 impl Following {
     pub fn adopt(&mut self, info: &InodeInfo) {
         self.is_followed = info.is_followed || info.serial < self.queried;
-        self.is_growing = info.is_growing;
-    }
-
-    /// Whether writers must wait for this client.
-    pub fn is_active(&self) -> bool {
-        self.handles > 0 && !self.inflation.is_done()
-    }
-
-    /// See [`Inflation::pin`].
-    pub fn pin(&mut self) -> bool {
-        self.notices = 0;
-        self.inflation.pin()
     }
 
     /// Meta queries each writer for the sake of a new follower.
@@ -73,17 +51,10 @@ impl Following {
         (self.is_followed, self.queried) = (true, self.queried.max(serial));
     }
 
-    fn record_notice(&mut self) {
-        self.has_had_notice = true;
-        self.notices = self.notices.saturating_add(self.is_active().into());
-    }
-
     pub fn record_closed(&mut self) {
         self.handles -= 1;
         if self.handles == 0 {
             self.lapse();
-            self.inflation.call_off();
-            self.notices = 0;
         }
     }
 
@@ -93,11 +64,8 @@ impl Following {
         self.is_followed = true;
     }
 
-    /// Returns whether meta may have counted this client as a follower.
-    pub fn lapse(&mut self) -> bool {
-        let was_counted = self.is_confirmed || self.began_under_lease;
+    fn lapse(&mut self) {
         (self.is_confirmed, self.began_under_lease, self.lapses) = (false, false, self.lapses + 1);
-        was_counted
     }
 }
 
@@ -126,11 +94,6 @@ impl Client {
     /// Follows the file's size until the handle is released. Returns true if the handle has only now begun, so
     /// that the caller must fetch the size. Call [`Self::on_new_size`] first.
     pub fn follow_size(&self, handle: Handle) -> Result<bool> {
-        self.follow_size_after(handle, || ())
-    }
-
-    /// As [`Self::follow_size`]. For a growing file, `inflate` may first make that [needless](Self::inflate_size).
-    pub fn follow_size_after(&self, handle: Handle, inflate: impl FnOnce()) -> Result<bool> {
         let file = self.core.handles.get(handle)?;
         if file.is_follower() {
             return Ok(false);
@@ -140,50 +103,14 @@ impl Client {
             return Ok(false);
         }
         state.following.handles += 1;
-        if state.following.is_growing {
-            Guard::unlocked(state, inflate);
-        }
         let was_asked = self.core.confirm_following(&file.inode, state)?;
-        state.following.began_under_lease |=
-            !was_asked && state.following.handles == 1 && state.following.is_active();
+        state.following.began_under_lease |= !was_asked && state.following.handles == 1;
         Ok(true)
-    }
-
-    /// As [`Self::size`], for a follower, if meta can tell at once. It does not wait until other hosts' appends are durable, so
-    /// the size is too large if those are lost.
-    pub fn size_to_follow(&self, inode: InodeId) -> Option<u64> {
-        let inode = self.core.inodes.get(inode).filter(|it| self.core.is_shared_log(&it.state.lock()))?;
-        match inode.session.call(Operation::OrderedSize { inode: inode.id }) {
-            Ok(Reply::Appended { offset }) => Some(offset),
-            _ => None,
-        }
-    }
-
-    /// Whether the file is open for writing, and every such handle appends.
-    pub fn has_only_appenders(&self, inode: InodeId) -> bool {
-        self.core.inodes.get(inode).is_some_and(|inode| {
-            let state = inode.state.lock();
-            state.interests.appending_handles == state.writable_opens.max(1)
-        })
-    }
-
-    /// Whether the handle was opened to append, or has appended.
-    pub fn is_appender(&self, handle: Handle) -> bool {
-        self.core.handles.get(handle).is_ok_and(|file| file.is_appender())
     }
 
     /// Whether any handle follows the file's size.
     pub fn is_following(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().following.handles > 0)
-    }
-
-    /// Whether this client follows the file, and has been told of a new size since the last call. Call it after an append: if
-    /// another host's came first, this one ends further on than the kernel believes, and no notice will say so.
-    pub fn take_size_notice(&self, inode: InodeId) -> bool {
-        self.core.inodes.get(inode).is_some_and(|inode| {
-            let following = &mut inode.state.lock().following;
-            std::mem::take(&mut following.has_had_notice) && following.is_active()
-        })
     }
 
     /// Whether the file is followed, and its writers may soon stop waiting for this client, which has not heard from meta.
@@ -199,7 +126,7 @@ impl Client {
         let mut files = BTreeMap::new();
         if self.core.sessions.all().iter().any(|session| session.is_running_out()) {
             for file in self.core.handles.all() {
-                files.insert(file.inode.id, file.inode.state.lock().interests.appending_handles > 0);
+                files.insert(file.inode.id, file.inode.state.lock().appenders.is_any());
             }
         }
         files.retain(|&inode, _| self.may_miss_sizes(inode));
@@ -216,18 +143,12 @@ impl Client {
 }
 
 impl Core {
-    fn is_shared_log(&self, state: &State) -> bool {
-        state.is_shared()
-            && state.interests.appending_handles > 0
-            && self.io.chunks.format_level().allows(Feature::QuickLogs)
-    }
-
     /// Returns whether meta was asked.
     fn confirm_following(&self, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<bool> {
         let has_no_other_writer =
             state.knows_contents() && !state.is_mode_ending() && inode.session.is_valid();
-        let Following { is_confirmed, lapses, .. } = state.following;
-        if !state.following.is_active() || is_confirmed || has_no_other_writer || state.is_immutable {
+        let Following { handles, is_confirmed, lapses, .. } = state.following;
+        if handles == 0 || is_confirmed || has_no_other_writer || state.is_immutable {
             return Ok(false);
         }
         self.ask_for_info(inode, state, Operation::FollowSize { inode: inode.id }, None)?;
@@ -240,18 +161,7 @@ impl Core {
     /// The change has been made, so a failure here is not the call's. It means that the caller is being killed, or that
     /// this client is stopping.
     pub fn announce_size(&self, inode: &Arc<Inode>, state: &mut Guard<'_>, end: Option<u64>) {
-        // A slow append can outlast its lease, and meta tells only the holders of leases that a follower has come.
-        state.following.is_followed |= state.mode.epoch().is_none();
-        self.announce_if_followed(inode, state, end);
-    }
-
-    /// As [`Self::announce_size`], if meta's answer to the change has said whether another client follows.
-    pub fn announce_if_followed(&self, inode: &Arc<Inode>, state: &mut Guard<'_>, end: Option<u64>) {
         if !state.must_announce(end.unwrap_or(u64::MAX)) {
-            return;
-        }
-        let announce_append = || inode.session.call(Operation::AnnounceAppend { inode: inode.id });
-        if end.is_none() && self.is_shared_log(state) && Guard::unlocked(state, announce_append).is_ok() {
             return;
         }
         let announced = (state.lease_generation, state.attributes.size.max(end.unwrap_or(0)));
@@ -263,8 +173,7 @@ impl Core {
     }
 
     pub fn answer_size_notice(&self, inode: &Inode, query: Serial, buffered_size: Option<u64>) {
-        inode.state.lock().following.record_notice();
-        let follows = || inode.state.lock().following.is_active();
+        let follows = || inode.state.lock().following.handles > 0;
         while follows() && inode.session.check_alive().is_ok() {
             if let Some(raise_size) = self.raise_size.get() {
                 raise_size(inode.id, &|| {
@@ -272,7 +181,7 @@ impl Core {
                 });
                 break;
             }
-            thread::sleep(CALLBACK_POLL_INTERVAL);
+            std::thread::sleep(CALLBACK_POLL_INTERVAL);
         }
         let _ = inode.session.call(Operation::ConfirmSize { inode: inode.id, query, follows: follows() });
     }

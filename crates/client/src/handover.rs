@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use catena_types::sabotage::Bug;
 use catena_wire::meta::AfterCommit;
 
 use crate::client::Core;
@@ -36,9 +35,6 @@ impl Client {
     /// After an error the client has not stopped, and can go on serving.
     pub fn hand_over(&self) -> Result<()> {
         self.core.for_each_written(|inode| self.core.stop_writing(inode))?;
-        if !Bug::HandoverLeavesAppendsUnsettled.is_on() {
-            self.core.sessions.all().iter().try_for_each(|session| session.settle_writes())?;
-        }
         self.core.handles.all().iter().for_each(|file| self.core.handles.save_known_loss(file));
         self.core.sessions.stop();
         Ok(())

@@ -8,17 +8,15 @@
 //! - A reply grants nothing unless its serial is higher than every serial seen for the inode.
 //! - Unsynced writes are dropped only together with an entry in the inode's [`FileErrors`].
 
+use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use catena_os::collections::HashSet;
-use catena_os::{Condvar, Mutex, MutexGuard};
 use catena_recovery::RecoveryTable;
-use catena_types::lease_times::DIRECTORY_LEASE_USED;
 use catena_types::{Epoch, InodeId, Layout, Moment};
-use catena_wire::meta::{
-    self, Claim, InodeInfo, Interest, Kind, LeaseMode, Name, Release, Serial, Timestamp, Unsynced, Want,
-};
+use catena_wire::meta::{self, Claim, InodeInfo, Kind, LeaseMode, Name, Release, Serial, Timestamp, Want};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::chunk_io::{FrozenChunks, StoredChunk};
 use crate::data_cache::FileData;
@@ -27,14 +25,15 @@ use crate::following::Following;
 use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::HeldLocks;
 use crate::names::prefetch::Prefetcher;
-use crate::names::tree_lease::Basis;
 use crate::read::invalidator::Invalidator;
 use crate::read::pages::Pages;
 use crate::recovery::InodeRecords;
 use crate::session::Session;
-use crate::write::{Interests, Owner, PendingAppends, RangeLeases, Streams, WriteBacks};
-use crate::{Error, Result, interrupt};
+use crate::write::{Appenders, Owner, PendingAppends, RangeLeases, Streams, WriteBacks, WriterReports};
+use crate::{Result, interrupt};
 
+/// Allows for a clock that runs slower than the leader's.
+const DIRECTORY_LEASE: Duration = meta::DIRECTORY_LEASE.saturating_sub(Duration::from_millis(50));
 const MAX_ABSENT_NAMES: usize = 256;
 
 pub(crate) type Guard<'a> = MutexGuard<'a, State>;
@@ -68,7 +67,6 @@ impl Inode {
     }
 
     pub fn wait_while(&self, state: &mut Guard<'_>, blocked: impl Fn(&State) -> bool) -> Result<()> {
-        state.check_invariants();
         while blocked(state) {
             self.session.check_alive()?;
             interrupt::wait(&self.changed, state)?;
@@ -84,7 +82,6 @@ pub(crate) struct State {
     pub serial: Serial,
     /// Meta keeps the inode alive for this client.
     pub held: bool,
-    pub basis: Basis,
     /// Meta has described the inode to this process. A successor inherits a hold without that.
     is_described: bool,
     /// The sequence number of the session's latest call when a hold or a lease was last recalled or given up. The inode
@@ -120,7 +117,7 @@ pub(crate) struct State {
     pub data: FileData,
     /// For a directory: when its mode ends by itself, and names that it is known to lack until then.
     expires: Moment,
-    pub absent: HashSet<Name>,
+    absent: HashSet<Name>,
     pub prefetcher: Prefetcher,
     /// Present exactly while the mode is `Owned`.
     pub owner: Option<Box<Owner>>,
@@ -144,10 +141,6 @@ pub(crate) struct State {
     pub locating_readers: u32,
     pub shared_writers: u32,
     pub acquirers: u32,
-    /// How many grants in a row have been overtaken by their recalls, and so have granted nothing.
-    pub void_grants: u32,
-    /// The last recall of the mode that has been answered.
-    pub mode_recalled: Serial,
     /// An owner's writes that are asking meta whether they may be buffered.
     pub resuming_writers: u32,
     pub opening: u32,
@@ -155,8 +148,8 @@ pub(crate) struct State {
     /// Both include calls to `open` in progress.
     pub opens: u32,
     pub writable_opens: u32,
-    pub interests: Interests,
-    pub reopened: crate::write::Reopened,
+    pub appenders: Appenders,
+    pub writer_reports: WriterReports,
     pub locks: HeldLocks,
     pub long_appends: crate::write::LongAppends,
     pub errors: FileErrors,
@@ -177,8 +170,6 @@ pub(crate) struct SharedUse {
     /// The session has expired under this mode, and other writers' may have too. Their late writes could replace the next
     /// one, so that asks meta first, which answers once they are back or have lost their leases.
     pub must_reserve: bool,
-    /// Where this host's latest [write at the end](crate::write) ended. The known size leaves out such pending writes.
-    pub end_of_ordered_writes: u64,
     /// A write failed, and may still land.
     pub in_doubt: bool,
     /// Present from the first range lease on.
@@ -209,7 +200,6 @@ impl State {
             invalidator,
             serial: Serial(0),
             held: false,
-            basis: Basis::Hold,
             is_described: false,
             remember_until: 0,
             attributes,
@@ -230,7 +220,7 @@ impl State {
             frozen: FrozenChunks::default(),
             data: FileData::default(),
             expires: Moment::ZERO,
-            absent: HashSet::default(),
+            absent: HashSet::new(),
             prefetcher: Prefetcher::default(),
             owner: None,
             committing_epoch: None,
@@ -244,14 +234,12 @@ impl State {
             locating_readers: 0,
             shared_writers: 0,
             acquirers: 0,
-            void_grants: 0,
-            mode_recalled: Serial(0),
             resuming_writers: 0,
             opening: 0,
             opens: 0,
             writable_opens: 0,
-            interests: Interests::default(),
-            reopened: Default::default(),
+            appenders: Appenders::default(),
+            writer_reports: WriterReports::default(),
             locks: HeldLocks::default(),
             long_appends: Default::default(),
             errors: FileErrors::default(),
@@ -259,29 +247,6 @@ impl State {
             reported_loss: Serial::default(),
             records: InodeRecords::new(recovery),
         }
-    }
-
-    /// Does nothing in a release. It runs at each grant, and wherever a call may wait for another thread.
-    pub fn check_invariants(&self) {
-        if !catena_types::checks_invariants() {
-            return;
-        }
-        let (inode, owned) = (self.id, self.owner.as_ref().map(|owner| LeaseMode::Owned(owner.epoch)));
-        assert_eq!(
-            owned,
-            Some(self.mode).filter(|mode| matches!(mode, LeaseMode::Owned(_))),
-            "only the owner of {inode} buffers"
-        );
-        assert_ne!(self.mode, LeaseMode::Owned(self.ended_epoch), "an ownership of {inode} ends for good");
-        assert!(
-            self.shared.ranges.is_none() || matches!(self.mode, LeaseMode::SharedWrite(_)),
-            "only a shared writer of {inode} has ranges"
-        );
-        assert!(
-            self.committing_epoch.is_none() || self.is_giving_up_mode && self.mode == LeaseMode::None,
-            "a lease on {inode} ends before meta is told"
-        );
-        assert!(self.names || self.entries.is_empty(), "the names of {inode} are cached only under a lease");
     }
 
     pub fn is_directory(&self) -> bool {
@@ -332,33 +297,10 @@ impl State {
         }
     }
 
-    /// The writes that have returned and would be lost, or might be, if the file's write lease ended now.
-    pub fn buffered_writes_at_risk(&self) -> Unsynced {
-        match (&self.owner, &self.shared.ranges) {
-            (Some(owner), _) => owner.writes_at_risk(),
-            (_, Some(ranges)) if ranges.has_writes_at_risk() => Unsynced::Writes,
-            _ => Unsynced::Nothing,
-        }
-    }
-
-    /// Fails the open handles. If writes are `lost`, it also leaves the error for the next sync through any handle.
-    pub fn record_loss(&mut self, error: Error, lost: Unsynced) {
-        match lost {
-            Unsynced::Nothing => tracing::error!(inode = %self.id, "{error}; its open descriptors will fail"),
-            Unsynced::Appends => tracing::warn!(inode = %self.id, "unsynced appends are lost: {error}"),
-            Unsynced::Writes => tracing::warn!(inode = %self.id, "unsynced writes are lost: {error}"),
-        }
-        self.errors.record_loss(error, lost);
-        self.save();
-    }
-
-    /// As [`Self::record_loss`], for a write lease. A log that has lost nothing else does not notice.
-    pub fn record_lost_lease(&mut self, error: Error, lost: Unsynced) {
-        let is_log =
-            self.interests.appending_handles == self.writable_opens.max(1) && self.shared_writers == 0;
-        if lost > Unsynced::Nothing || !is_log || !self.write_backs.is_empty() {
-            self.record_loss(error, lost);
-        }
+    /// Whether a write that has returned would be lost, or might be, if the file's write lease ended now.
+    pub fn has_buffered_writes_at_risk(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.has_writes_at_risk())
+            || self.shared.ranges.as_ref().is_some_and(|ranges| ranges.has_writes_at_risk())
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -382,8 +324,9 @@ impl State {
             || !self.pending_appends.is_empty()
             || !self.write_backs.is_empty()
             || (self.unlinked && self.held)
-            || self.must_withdraw_interest()
-            || (self.writable_opens > 0 && self.interests.is_closed())
+            || self.appenders.must_withdraw()
+            || self.must_withdraw_as_writer()
+            || (self.writable_opens > 0 && self.writer_reports.is_closed())
     }
 
     pub fn lacks(&self, name: &[u8]) -> bool {
@@ -407,7 +350,6 @@ impl State {
             return false;
         }
         self.serial = info.serial;
-        self.basis.note_reply(info);
         self.adopt(info, sent);
         true
     }
@@ -427,7 +369,6 @@ impl State {
         if let Some((mode, layout)) = &info.grant {
             self.apply_grant(*mode, layout, info, sent);
         }
-        self.check_invariants();
     }
 
     /// Meta's attributes, with this client's size and times where its lease makes those more recent.
@@ -475,7 +416,7 @@ impl State {
         self.frozen = FrozenChunks::of(info);
         self.has_dropped_writes_at_meta = info.has_dropped_writes;
         self.attributes = info.attributes;
-        self.expires = sent + DIRECTORY_LEASE_USED;
+        self.expires = sent + DIRECTORY_LEASE;
         if let LeaseMode::Owned(epoch) = mode {
             self.owner = Some(Box::new(Owner::new(epoch, info)));
             self.record_durable_eof();
@@ -497,14 +438,15 @@ impl State {
         self.mode = LeaseMode::None;
         self.lease_generation += 1;
         self.data.clear();
-        self.absent = HashSet::default();
+        self.absent = HashSet::new();
         self.shared = SharedUse::default();
         std::mem::take(&mut self.layout)
     }
 
     /// A release that gives up nothing. The caller sets the flags that it needs.
     pub fn release(&self, inode: InodeId) -> Release {
-        let (serial, follows, report) = (self.serial, self.following.is_active(), self.interest_report());
+        let (serial, follows, writer_report) =
+            (self.serial, self.following.handles > 0, self.writer_report());
         Release {
             inode,
             serial,
@@ -513,8 +455,7 @@ impl State {
             forget: false,
             abandon: false,
             follows,
-            writer_report: report.number,
-            appends: Some(report.interest == Interest::Appends),
+            writer_report,
         }
     }
 
@@ -547,9 +488,9 @@ impl State {
             names: self.names,
             mode,
             locked: self.locks.holds_any(),
-            is_appender: self.interest() == Interest::Appends,
-            follows: self.following.is_active(),
-            writer_report: self.interest_report().number,
+            is_appender: self.appenders.is_claimed(),
+            follows: self.following.handles > 0,
+            writer_report: self.writer_report(),
             may_have_stores: self.may_have_stores() && !self.write_backs.are_overtaken,
             executes: self.execution.is_claimed(),
         })
@@ -585,9 +526,6 @@ mod tests {
             has_dirty_tail: false,
             has_passed_no_stores: false,
             is_executed: false,
-            is_growing: false,
-            steady_ms: 0,
-            is_covered: false,
         }
     }
 

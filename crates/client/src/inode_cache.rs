@@ -3,22 +3,21 @@
 //! There is at most one [`Inode`] for an identifier, because an inode leaves the table only while nobody refers to it.
 //! The index of names is only a hint: an entry is valid only if its inode also lists the name, under a names lease.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use catena_os::collections::HashMap;
-use catena_os::{Mutex, RwLock};
 use catena_recovery::RecoveryTable;
 use catena_types::InodeId;
 use catena_wire::meta::{Name, Release, VolumeId};
+use parking_lot::{Mutex, RwLock};
 
 use crate::inode::{Inode, State};
 use crate::names::filter::NameFilters;
-use crate::names::tree_lease::Basis;
 use crate::read::invalidator::Invalidator;
 use crate::session::Session;
 
 const SHARDS: usize = 16;
-/// Beyond this many, idle inodes are given back. Each costs this client about 1 KiB.
+/// Beyond this many, idle inodes are given back. Each costs meta a hold and this client about 1 KiB.
 const MAX_INODES: usize = 65_536;
 const MAX_ENTRIES_OF_ONE_INODE: usize = 16;
 
@@ -125,8 +124,8 @@ impl InodeCache {
     pub fn forget(&self, inode: &Inode, state: &mut State) -> Release {
         self.end_names(inode.id, state);
         state.end_mode();
-        (state.held, state.basis) = (false, Basis::Hold);
-        state.interests.record_hold_ended();
+        state.held = false;
+        state.appenders.record_hold_ended();
         state.execution.record_hold_ended();
         state.remember_until = inode.session.latest();
         Release { names: true, mode: true, forget: true, ..state.release(inode.id) }
@@ -140,40 +139,27 @@ impl InodeCache {
             let mut shard = shard.write();
             // With no other reference, nobody holds an inode's lock or is about to.
             let is_idle = |inode: &Arc<Inode>| Arc::strong_count(inode) == 1;
-            let mut by_volume: Vec<(Arc<Session>, usize)> = Vec::new();
             shard.retain(|_, inode| {
-                let state = is_idle(inode).then(|| inode.state.lock());
-                let stays = state.as_ref().is_none_or(|state| {
+                !is_idle(inode) || {
+                    let state = inode.state.lock();
                     state.held
                         || state.has_error_to_report()
                         || inode.session.oldest_in_flight() <= state.remember_until
-                });
-                if stays && state.is_none_or(|state| state.basis != Basis::TreeLease) {
-                    match by_volume.iter_mut().find(|(session, _)| session.volume == inode.session.volume) {
-                        Some((_, holds)) => *holds += 1,
-                        None => by_volume.push((inode.session.clone(), 1)),
-                    }
                 }
-                stays
             });
             let mut excess = shard.len().saturating_sub(MAX_INODES / SHARDS);
-            by_volume.retain_mut(|(session, holds)| {
-                *holds = holds.saturating_sub(session.max_holds().div_ceil(SHARDS));
-                *holds > 0
-            });
+            let mut by_volume = excess_by_volume(shard.values());
             // The first pass spares the inodes that were used since the last eviction.
             for inode in shard.values().chain(shard.values()).filter(|inode| is_idle(inode)) {
                 if excess == 0 && by_volume.is_empty() {
                     break;
                 }
+                let volume = by_volume.iter().position(|(volume, _)| *volume == inode.session.volume);
                 let mut state = inode.state.lock();
-                let has_hold = state.basis != Basis::TreeLease;
-                let volume =
-                    by_volume.iter().position(|(it, _)| has_hold && it.volume == inode.session.volume);
                 let is_wanted = (excess > 0 || volume.is_some()) && state.held && !state.is_in_use();
                 if is_wanted && !std::mem::take(&mut state.recently_used) {
                     let release = self.forget(inode, &mut state);
-                    releases.extend((has_hold && !state.is_unknown_to_meta()).then_some(release));
+                    releases.extend((!state.is_unknown_to_meta()).then_some(release));
                     excess = excess.saturating_sub(1);
                     volume.into_iter().for_each(|position| by_volume[position].1 -= 1);
                     by_volume.retain(|(_, excess)| *excess > 0);
@@ -182,4 +168,19 @@ impl InodeCache {
         }
         releases
     }
+}
+
+/// For each volume that is over its limit on holds in this shard, how many inodes are in excess.
+fn excess_by_volume<'a>(inodes: impl Iterator<Item = &'a Arc<Inode>>) -> Vec<(VolumeId, usize)> {
+    let mut counts: Vec<(&Session, usize)> = Vec::new();
+    for inode in inodes {
+        match counts.iter_mut().find(|(session, _)| session.volume == inode.session.volume) {
+            Some((_, count)) => *count += 1,
+            None => counts.push((&inode.session, 1)),
+        }
+    }
+    let excess = |(session, count): (&Session, usize)| {
+        (session.volume, count.saturating_sub(session.max_holds().div_ceil(SHARDS)))
+    };
+    counts.into_iter().map(excess).filter(|(_, excess)| *excess > 0).collect()
 }

@@ -2,10 +2,10 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use catena_os::{Condvar, MutexGuard};
+use parking_lot::{Condvar, MutexGuard};
 use rustix::io::Errno;
 
 use crate::Result;
@@ -13,7 +13,7 @@ use crate::Result;
 /// How long an interrupt may go unnoticed.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-catena_os::per_thread! {
+thread_local! {
     static CURRENT: RefCell<Option<Interrupt>> = const { RefCell::new(None) };
 }
 
@@ -21,14 +21,7 @@ catena_os::per_thread! {
 /// effect. Once a change has been sent, the call returns only when meta has made sure that it cannot overtake a later
 /// call.
 #[derive(Clone, Debug, Default)]
-pub struct Interrupt {
-    level: Arc<AtomicU8>,
-    /// This copy heeds only higher levels.
-    ignored: u8,
-}
-
-const RAISED: u8 = 1;
-const KILLED: u8 = 2;
+pub struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
     /// Runs `call`. Its waits on this thread end with `EINTR` once [`Interrupt::raise`] has been called.
@@ -38,13 +31,7 @@ impl Interrupt {
 
     /// Interrupts the guarded calls, within about 50 ms. It cannot be undone.
     pub fn raise(&self) {
-        self.level.fetch_max(RAISED, Ordering::Relaxed);
-    }
-
-    /// As [`Self::raise`], for a caller that will never see the outcome. In an outage, a change that has been sent to meta then
-    /// fails with `EIO` after a few seconds. It has either taken effect by then, or never will.
-    pub fn kill(&self) {
-        self.level.store(KILLED, Ordering::Relaxed);
+        self.0.store(true, Ordering::Relaxed);
     }
 
     /// The one that guards this thread.
@@ -53,14 +40,14 @@ impl Interrupt {
     }
 
     pub fn is_raised(&self) -> bool {
-        self.level.load(Ordering::Relaxed) > self.ignored
+        self.0.load(Ordering::Relaxed)
     }
 }
 
 fn with_current<T>(interrupt: Option<Interrupt>, call: impl FnOnce() -> T) -> T {
-    let outer = CURRENT.with(|current| current.replace(interrupt));
+    let outer = CURRENT.replace(interrupt);
     let outcome = call();
-    CURRENT.with(|current| current.replace(outer));
+    CURRENT.set(outer);
     outcome
 }
 
@@ -69,27 +56,17 @@ pub(crate) fn shielded<T>(call: impl FnOnce() -> T) -> T {
     with_current(None, call)
 }
 
-/// Runs a step that only [`Interrupt::kill`] ends.
-pub(crate) fn unless_killed<T>(call: impl FnOnce() -> T) -> T {
-    let outer = CURRENT.with(|current| current.borrow().clone());
-    with_current(outer.map(|outer| Interrupt { ignored: RAISED, ..outer }), call)
-}
-
-pub(crate) fn is_killed() -> bool {
-    unless_killed(check).is_err()
-}
-
 /// This thread's interrupt, to pass to a thread that works on its behalf.
 pub(crate) fn current() -> Interrupt {
-    CURRENT.with(|current| current.borrow().clone()).unwrap_or_default()
+    CURRENT.with_borrow(Clone::clone).unwrap_or_default()
 }
 
 pub(crate) fn is_guarded() -> bool {
-    CURRENT.with(|current| current.borrow().is_some())
+    CURRENT.with_borrow(Option::is_some)
 }
 
 pub(crate) fn check() -> Result<()> {
-    let is_raised = CURRENT.with(|current| current.borrow().as_ref().is_some_and(Interrupt::is_raised));
+    let is_raised = CURRENT.with_borrow(|current| current.as_ref().is_some_and(Interrupt::is_raised));
     if is_raised { Err(Errno::INTR.into()) } else { Ok(()) }
 }
 

@@ -3,10 +3,8 @@
 //! Functions that take a [`Guard`] may unlock it while they wait, and return with it locked.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use catena_os::clock;
-use catena_types::sabotage::Bug;
 use catena_types::{FormatLevel, Moment};
 use catena_wire::meta::{
     self, AfterCommit, Claim, InodeInfo, LeaseMode, Notice, Operation, PendingAppend, Recall, Release, Reply,
@@ -16,7 +14,6 @@ use catena_wire::meta::{
 use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
-use crate::names::tree_lease::Basis;
 use crate::session::{JoinResult, LeaseHolder, Session};
 use crate::write::await_last_part;
 use crate::{Error, Result, interrupt};
@@ -24,16 +21,12 @@ use crate::{Error, Result, interrupt};
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
 /// simply be repeated, but under steady contention it would then never finish.
 const GRACE: Duration = Duration::from_millis(50);
-/// A grant may wait for a commit that its recall does not. So each grant that is lost makes the next wait four times as long.
-const MAX_GRACE_STEPS: u32 = 3;
 /// As [`GRACE`], for a read that has asked meta for the layout. Unless the answer is on its way, the wait is in vain.
 const LOCATE_GRACE: Duration = Duration::from_millis(10);
 /// As [`GRACE`], for an owner's write that is waiting for meta, which may have to commit first.
 const MAX_RESUME_WAIT: Duration = Duration::from_secs(1);
 /// How often a failed write is reported again. Meta answers a release before it is durable, so a failover can lose one.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// A larger file stays cached although meta expects its removal.
-const MAX_FORGOTTEN_ON_A_GUESS_BYTES: u64 = 1 << 20;
 
 impl Core {
     /// Returns once the state allows what is wanted, in a valid session.
@@ -111,12 +104,6 @@ impl Core {
         {
             return Ok(Box::new(info));
         }
-        if release.is_none()
-            && matches!(want, Want::Name | Want::Status | Want::StatusIfHeard | Want::Read | Want::Cache)
-            && let Some(info) = inode.load_from_tree(state)
-        {
-            return Ok(Box::new(info));
-        }
         self.ask_for_info(inode, state, Operation::Acquire { inode: inode.id, want, unsynced }, release)
     }
 
@@ -139,17 +126,11 @@ impl Core {
         let answer = answer
             .map_err(|error| if is_open && !state.is_directory() { error.for_open_file() } else { error });
         let (Reply::InodeInfo(info), ticket) = answer? else { return Err(Error::unexpected_reply()) };
-        let is_applied = self.apply_info(inode, state, &info, ticket.sent);
-        if info.grant.is_some() && (is_applied || info.serial < state.mode_recalled) {
-            state.void_grants = if is_applied { 0 } else { MAX_GRACE_STEPS.min(state.void_grants + 1) };
-        }
+        self.apply_info(inode, state, &info, ticket.sent);
         Ok(info)
     }
 
     pub fn apply_info(&self, inode: &Arc<Inode>, state: &mut State, info: &InodeInfo, sent: Moment) -> bool {
-        if !info.is_covered && !Bug::ReplyLeavesCoverage.is_on() {
-            inode.session.uncover(inode.id, info.serial);
-        }
         let is_applied = state.apply_info(info, sent, inode.session.floor());
         self.inodes.watch(inode, state);
         is_applied
@@ -193,7 +174,7 @@ impl Core {
         then: AfterCommit,
     ) -> Result<()> {
         await_shared_writers(inode, state)?;
-        let began = clock::now();
+        let began = Instant::now();
         inode.changed.wait_while_until(state, |state| state.readers > 0, began + LOCATE_GRACE);
         // Meta may be keeping a reader's request for the layout waiting until this mode has been released.
         inode.changed.wait_while_until(state, |state| state.readers > state.locating_readers, began + GRACE);
@@ -230,45 +211,13 @@ impl Core {
         (names || mode).then(|| Release { names, mode, ..state.release(inode.id) })
     }
 
-    fn handle_notice(self: &Arc<Self>, session: &Arc<Session>, notice: Notice) {
-        let (Notice::Recall(Recall { inode, .. })
-        | Notice::QuerySize { inode, .. }
-        | Notice::QueryLocks { inode, .. }
-        | Notice::QueryOpens { inode, .. }
-        | Notice::SizeChanged { inode, .. }
-        | Notice::RecallAppends { inode, .. }
-        | Notice::RecallRange { inode, .. }) = notice;
-        let (core, inode) = (self.clone(), self.inodes.get_or_insert(inode, session));
-        self.recalls.run(move || match notice {
-            Notice::Recall(recall) => inode.session.release(core.answer_recall(&inode, recall).as_slice()),
-            Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
-            Notice::RecallAppends { lease, .. } => inode.answer_append_recall(lease),
-            Notice::QueryLocks { serial, .. } => _ = core.confirm_locks(&inode, serial),
-            Notice::QueryOpens { serial, purpose, .. } => core.report_opens(&inode, serial, purpose),
-            Notice::SizeChanged { serial, buffered_size, .. } => {
-                core.answer_size_notice(&inode, serial, buffered_size)
-            }
-            Notice::QuerySize { serial, .. } => {
-                inode.state.lock().following.record_query(serial);
-                let Ok(status) = core.status_for_others(&inode) else { return };
-                let _ = inode.session.call(Operation::ReportSize {
-                    inode: inode.id,
-                    query: serial,
-                    size_and_time: status,
-                });
-            }
-        });
-    }
-
-    /// Returns the release that is still to be sent.
-    fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, mut recall: Recall) -> Option<Release> {
+    fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, mut recall: Recall) {
         let mut state = inode.state.lock();
         if recall.mode {
-            let grace = GRACE * 4u32.pow(state.void_grants);
             let is_early = |state: &mut State| state.mode == LeaseMode::None && state.acquirers > 0;
-            inode.changed.wait_while_until(&mut state, is_early, clock::now() + grace);
+            inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
             let is_resuming = |state: &mut State| state.resuming_writers > 0;
-            inode.changed.wait_while_until(&mut state, is_resuming, clock::now() + MAX_RESUME_WAIT);
+            inode.changed.wait_while_until(&mut state, is_resuming, Instant::now() + MAX_RESUME_WAIT);
             state.long_appends.recalls += 1;
             await_last_part(inode, &mut state);
             recall.mode = !(recall.may_stay_cached && self.share_pages(inode, &mut state));
@@ -276,21 +225,16 @@ impl Core {
                 if recall.mode { self.give_up_mode_after_keepers(inode, &mut state) } else { Ok(()) };
             state.long_appends.recalls -= 1;
             inode.changed.notify_all();
-            outcome.ok()?;
+            if outcome.is_err() {
+                return;
+            }
         }
         state.serial = state.serial.max(recall.serial);
-        if recall.mode {
-            state.mode_recalled = recall.serial;
-        }
         state.unlinked |= recall.unlinked;
-        state.basis.note_hold();
         if recall.names {
             self.inodes.end_names(inode.id, &mut state);
         }
-        let is_doomed = recall.expects_removal
-            && state.attributes.size <= MAX_FORGOTTEN_ON_A_GUESS_BYTES
-            && !state.has_error_to_report();
-        let release = if (!state.held || state.unlinked || is_doomed) && !state.is_in_use() {
+        let release = if (!state.held || state.unlinked) && !state.is_in_use() {
             self.inodes.forget(inode, &mut state)
         } else {
             state.remember_until = inode.session.latest();
@@ -301,9 +245,10 @@ impl Core {
         let has_stores = recall.mode && !state.write_backs.is_empty();
         if has_stores && self.acquire(inode, &mut state, Want::WriteBack, Some(release)).is_ok() {
             let _ = self.apply_write_backs(inode, &mut state);
-            return None;
+            return;
         }
-        Some(release)
+        drop(state);
+        inode.session.release(&[release]);
     }
 
     /// The session has expired, so other hosts may have changed what this client cached. Write modes stay: meta lists
@@ -311,7 +256,8 @@ impl Core {
     fn expire_leases(&self, inode: &Inode) {
         let mut state = inode.state.lock();
         state.following.record_expiry();
-        state.interests.record_hold_ended();
+        state.appenders.record_hold_ended();
+        state.writer_reports.record_hold_ended();
         state.execution.record_hold_ended();
         self.inodes.end_names(inode.id, &mut state);
         if state.mode.epoch().is_none() {
@@ -327,25 +273,27 @@ impl Core {
         let mut state = inode.state.lock();
         let has_only_read =
             state.write_backs.is_empty() && state.owner.as_ref().is_some_and(|owner| owner.has_only_read());
-        if state.mode.epoch().is_some() && !has_only_read {
-            let lost = state.buffered_writes_at_risk();
-            state.record_lost_lease(meta::Error::Revoked.into(), lost);
+        if (state.mode.epoch().is_some() && !has_only_read) || (with_locks && state.locks.holds_any()) {
+            tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
+            state.errors.lose();
         }
-        if with_locks && state.locks.holds_any() {
-            state.record_loss(meta::Error::Revoked.into(), Unsynced::Nothing);
+        if state.has_buffered_writes_at_risk() {
+            state.errors.record_dropped_writes();
         }
         if state.mode.epoch().is_some() {
             state.overtake_stores();
             // If it was only a lock that was lost, meta still counts us as a writer.
-            self.recalls.run(inode.session.report_of_loss(state.abandoning_release(inode.id)));
+            let (session, release) = (inode.session.clone(), state.abandoning_release(inode.id));
+            self.recalls.run(move || session.release(&[release]));
         }
         if with_locks {
             state.locks.clear_held();
         }
         self.inodes.end_names(inode.id, &mut state);
         state.end_mode();
-        (state.held, state.basis) = (false, Basis::Hold);
-        state.interests.record_hold_ended();
+        state.held = false;
+        state.appenders.record_hold_ended();
+        state.writer_reports.record_hold_ended();
         state.execution.record_hold_ended();
         state.following.record_expiry();
         state.save_all();
@@ -371,10 +319,6 @@ fn await_shared_writers(inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
 }
 
 impl LeaseHolder for Core {
-    fn referees(&self) -> catena_types::extension::Referees {
-        self.io.chunks.referees()
-    }
-
     fn format_level(&self) -> FormatLevel {
         self.io.chunks.format_level()
     }
@@ -385,17 +329,10 @@ impl LeaseHolder for Core {
         join: impl FnOnce(&[Claim], &[PendingAppend]) -> JoinResult,
     ) -> JoinResult {
         let inodes = self.inodes.of(session.volume);
-        let claim = |inode: &Arc<Inode>| {
-            let state = &mut inode.state.lock();
-            self.leave_tree(inode, state);
-            state.claim(inode.id)
-        };
-        let claims = Vec::from_iter(inodes.iter().filter_map(claim));
+        let claims = Vec::from_iter(inodes.iter().filter_map(|inode| inode.state.lock().claim(inode.id)));
         let mut appends = Vec::new();
         for inode in &inodes {
-            let mut state = inode.state.lock();
-            inode.seal_leased_record(&mut state);
-            appends.extend(state.pending_appends.for_join(inode.id));
+            appends.extend(inode.state.lock().pending_appends.for_join(inode.id));
         }
         let (joined, sent) = join(&claims, &appends)?;
         // An earlier reply that reported an expiry may have been lost, so our own clock counts too.
@@ -411,29 +348,32 @@ impl LeaseHolder for Core {
         Ok((joined, sent))
     }
 
-    fn handle_notices(self: &Arc<Self>, session: &Arc<Session>, notices: Vec<Notice>) {
-        // A recall that leaves the mode alone waits for nothing, so all of those are answered in one call.
-        let mut quick = Vec::new();
-        for notice in notices {
-            if let Notice::Recall(recall) = notice
-                && session.uncover(recall.inode, recall.serial)
-            {
-                self.return_pages(session);
+    fn handle_notice(self: &Arc<Self>, session: &Arc<Session>, notice: Notice) {
+        let (Notice::Recall(Recall { inode, .. })
+        | Notice::QuerySize { inode, .. }
+        | Notice::QueryLocks { inode, .. }
+        | Notice::QueryOpens { inode, .. }
+        | Notice::SizeChanged { inode, .. }
+        | Notice::RecallRange { inode, .. }) = notice;
+        let (core, inode) = (self.clone(), self.inodes.get_or_insert(inode, session));
+        self.recalls.run(move || match notice {
+            Notice::Recall(recall) => core.answer_recall(&inode, recall),
+            Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
+            Notice::QueryLocks { serial, .. } => _ = core.confirm_locks(&inode, serial),
+            Notice::QueryOpens { serial, purpose, .. } => core.report_opens(&inode, serial, purpose),
+            Notice::SizeChanged { serial, buffered_size, .. } => {
+                core.answer_size_notice(&inode, serial, buffered_size)
             }
-            match notice {
-                Notice::Recall(recall) if !recall.mode => {
-                    quick.push((self.inodes.get_or_insert(recall.inode, session), recall))
-                }
-                notice => self.handle_notice(session, notice),
+            Notice::QuerySize { serial, .. } => {
+                inode.state.lock().following.record_query(serial);
+                let Ok(status) = core.status_for_others(&inode) else { return };
+                let _ = inode.session.call(Operation::ReportSize {
+                    inode: inode.id,
+                    query: serial,
+                    size_and_time: status,
+                });
             }
-        }
-        if !quick.is_empty() {
-            let (core, session) = (self.clone(), session.clone());
-            self.recalls.run(move || {
-                let releases = quick.iter().filter_map(|(inode, recall)| core.answer_recall(inode, *recall));
-                session.release(&Vec::from_iter(releases));
-            });
-        }
+        });
     }
 
     fn fail_writers(&self, volume: VolumeId) {
@@ -452,9 +392,10 @@ impl LeaseHolder for Core {
             self.revoke_leases(&inode, true);
             let mut state = inode.state.lock();
             state.overtake_stores();
-            let lost = std::mem::take(&mut state.pending_appends).at_risk();
-            if lost > Unsynced::Nothing {
-                state.record_loss(meta::Error::Revoked.into(), lost);
+            if !std::mem::take(&mut state.pending_appends).is_empty() {
+                state.errors.lose();
+                state.errors.record_dropped_writes();
+                state.save();
             }
         }
         self.inodes.name_filters.lock().forget(volume);

@@ -35,17 +35,14 @@ mod file;
 mod following;
 mod handle;
 mod handover;
-mod inflation;
 mod inode;
 mod inode_cache;
-mod inspection;
 mod interrupt;
 mod lease;
 mod locks;
 mod maintenance;
 mod names;
 mod piece;
-#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 mod proxy;
 mod read;
 mod recovery;
@@ -60,21 +57,17 @@ pub use catena_wire::meta::{
     Kind, LockKind, Owners, Ownership, RenameMode, Requester, SNAPSHOTS_DIRECTORY, Schedule, ScheduleInfo,
     Serial, SetIdRule, SnapshotInfo, VolumeId, XattrMode,
 };
-pub use catena_wire::parse_address;
 pub use client::{Client, ClientHealth, Config, Prepared, Usage};
-pub use data_cache::{ReadKind, Stream};
+pub use data_cache::ReadKind;
 pub use error::{Error, Result};
 pub use handle::cursor::DirectoryEntry;
 pub use handle::locks::{Lock, LockFamily};
 pub use handle::{Handle, OpenOptions};
 pub use handover::HandoverGuard;
-pub use inflation::{Inflation, SizePin};
-pub use inspection::{HeldLease, TreeAnswer};
 pub use interrupt::Interrupt;
 pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
 pub use read::keeper::LeaseKeeper;
-pub use read::loans::{Borrower, Loan, LoanRequest};
-pub use read::pages::{PageLease, StalledPages};
+pub use read::pages::PageLease;
 pub use write::{
     KernelOffset, LongAppend, Merge, Rivals, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel,
 };

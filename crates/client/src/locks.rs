@@ -3,19 +3,16 @@
 //! Before a lock is dropped or weakened, this host's [stores](crate::write::stores) are published.
 
 use std::cell::LazyCell;
+use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use catena_os::collections::HashSet;
-use catena_os::thread;
-use catena_types::sabotage::Bug;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, LockKind, Operation, Reply, Serial};
 
 use crate::client::Core;
 use crate::handle::locks::{Holder, Lock, LockFamily, MAX_RELEASE_DELAY, Ranges, Wanted};
-use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::{Client, Error, Handle, Result, interrupt};
 
@@ -25,14 +22,14 @@ const MAX_ASKERS: usize = 16;
 impl Client {
     /// Takes, changes or drops a lock. A conflict is `EAGAIN`, unless the caller will `wait`.
     pub fn lock(&self, handle: Handle, lock: Lock, wait: bool) -> Result<()> {
-        self.lock_as(|_| false, handle, lock, wait)
+        self.lock_as(|| false, handle, lock, wait)
     }
 
-    /// As [`Self::lock`], but fails with `EDEADLK` if processes wait for each other. `is_stuck` says whether the owner
-    /// counts as unable to release its locks while this call waits. It is asked every second, with the time for which the call has waited.
+    /// As [`Self::lock`], but fails with `EDEADLK` if processes wait for each other. `is_sole_thread` says whether
+    /// the caller is known to be the only thread that could release the owner's locks. It is asked only after a second of waiting.
     pub fn lock_as(
         &self,
-        is_stuck: impl Fn(Duration) -> bool,
+        is_sole_thread: impl FnOnce() -> bool,
         handle: Handle,
         lock: Lock,
         wait: bool,
@@ -44,7 +41,7 @@ impl Client {
         }
         let (mut _turn, mut detect_deadlock) = (None, false);
         let held_through = LazyCell::new(|| self.core.handles_of_owner(&lock));
-        let began = Moment::now();
+        let is_sole_thread = LazyCell::new(is_sole_thread);
         loop {
             let request = Request::begin(inode, lock)?;
             let (closes, has_flock) = prepare_to_ask(inode, handle, &lock)?;
@@ -62,8 +59,7 @@ impl Client {
                 Err(error) if wait && error.is(meta::Error::WouldBlock) => {
                     drop(request);
                     _turn = None;
-                    detect_deadlock = detect_deadlock
-                        || lock.family == LockFamily::Posix && is_stuck(Moment::now() - began);
+                    detect_deadlock = lock.family == LockFamily::Posix && *is_sole_thread;
                     // Meta finds a deadlock only if all the holders in it keep asking.
                     if !detect_deadlock || held_through.is_empty() {
                         _turn = Turn::wait(inode, &lock)?;
@@ -119,33 +115,22 @@ impl Client {
 
 impl Core {
     /// Call before any change to a file. A holder that has lost its lock may not know, and a call by path or through a new
-    /// descriptor does not show who made it. So this client refuses them all until that holder closes the file, unless its
-    /// process has a lock on the file again, or the call comes through a `file` that has one.
-    pub fn check_no_lost_lock(&self, state: &mut Guard<'_>, file: Option<&OpenFile>) -> Result<()> {
-        let has_lock = |handle| {
-            state.locks.is_used_by(handle)
-                && self.handles.get(handle).ok().zip(file).is_some_and(|(it, file)| std::ptr::eq(&*it, file))
-        };
-        if !self.has_lost_lock(state)
-            || state.locks.handles().any(has_lock)
-            || Bug::CallByPathIgnoresLostLock.is_on()
-        {
-            return Ok(());
-        }
-        // A lock that is granted from now on is not this caller's.
-        let first_seen = Moment::now();
-        while self.is_former_holder_open(state) {
+    /// descriptor does not show who made it. So this client refuses them all until that holder closes the file, unless it
+    /// has a lock on the file again.
+    pub fn check_no_lost_lock(&self, state: &mut Guard<'_>) -> Result<()> {
+        let mut first_seen = None;
+        while self.has_lost_lock(state) {
             // The holder may have closed the file already, which the kernel reports late.
-            if Moment::now() - first_seen > MAX_RELEASE_DELAY {
+            if Moment::now() - *first_seen.get_or_insert_with(Moment::now) > MAX_RELEASE_DELAY {
                 self.await_releases(state);
-                if !self.is_former_holder_open(state) {
+                if !self.has_lost_lock(state) {
                     break;
                 }
                 return Err(Error::io(
                     "a lock on this file was lost; close its descriptor, or lock the file again",
                 ));
             }
-            Guard::unlocked(state, || thread::sleep(interrupt::POLL_INTERVAL));
+            Guard::unlocked(state, || std::thread::sleep(interrupt::POLL_INTERVAL));
         }
         Ok(())
     }
@@ -168,30 +153,20 @@ impl Core {
         let inode = state.id;
         Guard::unlocked(state, || self.await_releases.get().inspect(|await_releases| await_releases(inode)));
         while state.locks.is_releasing() && !self.is_stopping.load(SeqCst) {
-            Guard::unlocked(state, || thread::sleep(Duration::from_millis(1)));
+            Guard::unlocked(state, || std::thread::sleep(Duration::from_millis(1)));
         }
     }
 
     /// The handles through which the lock's owner holds locks, on any file.
     fn handles_of_owner(&self, lock: &Lock) -> Vec<Handle> {
-        let mut seen = HashSet::default();
+        let mut seen = HashSet::new();
         let files = self.handles.all().into_iter().filter(|file| seen.insert(file.inode.id));
         files.flat_map(|file| Vec::from_iter(file.inode.state.lock().locks.handles_of_owner(lock))).collect()
     }
 
     pub fn has_lost_lock(&self, state: &State) -> bool {
-        state
-            .locks
-            .handles()
-            .any(|handle| self.has_lost_file(state, handle) && !state.locks.has_locked_again(handle))
-    }
-
-    fn is_former_holder_open(&self, state: &State) -> bool {
-        state.locks.handles().any(|handle| self.has_lost_file(state, handle))
-    }
-
-    fn has_lost_file(&self, state: &State, handle: Handle) -> bool {
-        self.handles.get(handle).is_ok_and(|file| file.has_lost_file(state))
+        let has_lost = |handle| self.handles.get(handle).is_ok_and(|file| file.has_lost_file(state));
+        !state.locks.holds_any() && state.locks.handles().any(has_lost)
     }
 }
 
@@ -214,7 +189,7 @@ struct Request<'a>(&'a Inode);
 
 impl<'a> Request<'a> {
     fn begin(inode: &'a Inode, lock: Lock) -> Result<Self> {
-        let (request, own) = (Self(inode), thread::current_id());
+        let (request, own) = (Self(inode), std::thread::current().id());
         let mut state = inode.state.lock();
         state.locks.requests.push((own, lock));
         inode.wait_while(&mut state, |state| {
@@ -227,7 +202,7 @@ impl<'a> Request<'a> {
 
 impl Drop for Request<'_> {
     fn drop(&mut self) {
-        let own = thread::current_id();
+        let own = std::thread::current().id();
         self.0.state.lock().locks.requests.retain(|(thread, _)| *thread != own);
         self.0.changed.notify_all();
     }
@@ -257,7 +232,7 @@ impl<'a> Turn<'a> {
                 return Ok(Some(Self { inode, wanted }));
             }
             drop(state);
-            thread::sleep(interrupt::POLL_INTERVAL);
+            std::thread::sleep(interrupt::POLL_INTERVAL);
         }
     }
 }

@@ -108,19 +108,14 @@ impl Lab {
     fn bring_up(&self) -> Result<()> {
         let plan = self.plan();
         self.end_faults()?;
-        self.bring_up_etcd()?;
+        self.start_etcd(&plan.nodes(Kind::Etcd))?;
+        self.await_etcd()?;
+        self.enable_etcd_access_control()?;
         let servers = [Kind::Manager, Kind::Storage, Kind::Meta].map(|kind| plan.nodes(kind)).concat();
         self.start_all(&servers)?;
         self.await_service()?;
         self.start_all(&plan.nodes(Kind::Mount))?;
         self.await_mounts()
-    }
-
-    /// The first step of [`Self::up`]. The managers can start after it.
-    pub fn bring_up_etcd(&self) -> Result<()> {
-        self.start_etcd(&self.plan().nodes(Kind::Etcd))?;
-        self.await_etcd()?;
-        self.enable_etcd_access_control()
     }
 
     /// Stops and unmounts everything, whatever state it is in, and keeps the data.

@@ -91,11 +91,6 @@ impl Process {
     /// Signals its process group, which has a mount's serving processes too. Does nothing to a process
     /// that has ended.
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        let session = |process: &str| stat(format!("/proc/{process}")).map(|stat| stat.session);
-        // One that died before it had a session of its own is still in our group.
-        if session(&self.id.to_string()) == session("self") {
-            return self.signal_alone(signal);
-        }
         self.send(signal, |pid, signal| kill_process_group(getpgid(Some(pid))?, signal))
     }
 
@@ -176,14 +171,6 @@ mod tests {
         let mut command = Command::new("sleep");
         command.arg("100");
         Process::spawn(command, Path::new("/dev/null")).unwrap()
-    }
-
-    #[test]
-    fn killing_a_process_of_the_callers_own_group_spares_the_caller() {
-        let mut child = Command::new("sleep").arg("100").spawn().unwrap();
-        let start_tick = stat(format!("/proc/{}", child.id())).unwrap().start_tick;
-        Process { id: child.id(), start_tick, boot: boot() }.signal(Signal::KILL).unwrap();
-        assert!(!child.wait().unwrap().success());
     }
 
     #[test]

@@ -5,9 +5,7 @@
 //! fills a new store when the old one is lost. `metrics` and `page` show what `status_poller` collects.
 
 mod cached;
-mod closed_ports;
 mod expiries;
-mod heartbeat_inbox;
 mod hot_files;
 mod leadership;
 mod metrics;
@@ -112,7 +110,6 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     // Heartbeats need the planner's lock, so no thread that holds the lock may be left waiting for a CPU.
     catena_wire::prioritise_connections();
     catena_wire::raise_priority();
-    catena_wire::prioritise_session();
     let settings = config.settings()?;
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?);
     catena_wire::runtime().block_on(async {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use catena_types::Moment;
 use catena_wire::chain_table::KnownMembers;
-use catena_wire::manager::{Admin, Manager, MetaServer, Request, Response, Status};
+use catena_wire::manager::{Manager, MetaServer, Request, Response, Status};
 use catena_wire::meta::VolumeId;
 use catena_wire::storage::WITNESSES;
 use catena_wire::upgrade::Reporter;
@@ -16,11 +16,10 @@ use parking_lot::Mutex;
 
 use crate::cached::Cached;
 use crate::expiries::Expiries;
-use crate::heartbeat_inbox::HeartbeatInbox;
 use crate::hot_files::HotFiles;
 use crate::leadership::{FORMAT, Leadership, PLAN_INTERVAL, stored_records};
 use crate::node_conditions::NodeConditions;
-use crate::page_rate::{PageRate, SMALL_PAGE_BYTES};
+use crate::page_rate::PageRate;
 use crate::partitioned_hosts::PartitionedHosts;
 use crate::planner::Planner;
 use crate::planner_queue::PlannerQueue;
@@ -51,7 +50,6 @@ pub struct Service {
     node_conditions: NodeConditions,
     statuses: Cached<Option<Status>>,
     planner: PlannerQueue,
-    heartbeats: Arc<HeartbeatInbox>,
     page_rate: PageRate,
 }
 
@@ -59,15 +57,7 @@ impl Handler<Manager> for Service {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
         self.expiries.record(peer, Moment::now());
         let _turn = match (&request, peer.role) {
-            (
-                Request::CheckIn(_)
-                | Request::Table { .. }
-                | Request::Chains(_)
-                | Request::NewerChains(_)
-                | Request::Unreachable(..)
-                | Request::Metas,
-                _,
-            ) => None,
+            (Request::CheckIn(_) | Request::Table { .. } | Request::Chains(_) | Request::Metas, _) => None,
             (_, Role::Client) => Some(self.planner.turn_of(peer.address).await),
             _ => None,
         };
@@ -75,10 +65,7 @@ impl Handler<Manager> for Service {
             (Request::Heartbeat(heartbeat), Role::Server) => {
                 self.hot_files.record(&heartbeat, Moment::now());
                 self.volume_bytes.record(&heartbeat, Moment::now());
-                if !self.leadership.accepts(&heartbeat).await {
-                    return Response::NotLeader;
-                }
-                let mut answer = self.heartbeats.answer(heartbeat).await;
+                let mut answer = self.leadership.answer(&heartbeat);
                 if let Some(Response::Grant(grant)) = &mut answer {
                     grant.overfull_volumes = self.volume_bytes.overfull();
                 }
@@ -101,7 +88,9 @@ impl Handler<Manager> for Service {
             (Request::AskToReformat(target), Role::Server) => {
                 self.planner.run(move |planner, now| planner.allow_reformat(target, now)).await
             }
-            (Request::Admin(order), Role::Admin) => self.obey(&order).await,
+            (Request::Admin(order), Role::Admin) => {
+                self.durably(|planner, now| planner.admin(&order, now)).await
+            }
             (Request::RecordVolume(volume, lineage), Role::Server | Role::Admin) => {
                 self.durably(|planner, _| planner.record_volume(volume, lineage)).await
             }
@@ -114,13 +103,15 @@ impl Handler<Manager> for Service {
                 _,
             ) if peer.scope.is_limited() => Some(needs("unlimited")),
             (Request::Unreachable(leadership, server), _) => {
-                if peer.role == Role::Server {
-                    self.planner.run(move |planner, now| planner.note_missed(leadership, server, now)).await;
-                }
-                self.leadership.published().map(|_| {
-                    self.unreachable.record(leadership, server, peer.address.ip(), Moment::now());
-                    Response::Done
-                })
+                let note = move |planner: &mut Planner, now| {
+                    if peer.role == Role::Server {
+                        planner.note_missed(leadership, server, now);
+                    }
+                    now
+                };
+                let now = self.planner.run(note).await;
+                now.map(|now| self.unreachable.record(leadership, server, peer.address.ip(), now))
+                    .map(|()| Response::Done)
             }
             (Request::UnreachableStorage(servers), _) => {
                 let servers = HashSet::from_iter(servers);
@@ -135,10 +126,6 @@ impl Handler<Manager> for Service {
             (Request::Volume(volume), _) => {
                 self.planner.run(move |planner, _| planner.recall_volume(volume)).await
             }
-            (Request::Settled(volume, mut ids), Role::Server | Role::Admin) => {
-                ids.truncate(catena_wire::manager::MAX_CHAINS_ASKED);
-                self.planner.run(move |planner, _| Response::Settled(planner.settled(volume, &ids))).await
-            }
             (Request::Rollbacks(volume, mut ids), Role::Server | Role::Admin) => {
                 ids.truncate(catena_wire::manager::MAX_CHAINS_ASKED);
                 self.planner.run(move |planner, _| Response::Rollbacks(planner.rollbacks(volume, &ids))).await
@@ -147,10 +134,6 @@ impl Handler<Manager> for Service {
             (Request::Chains(ids), _) => {
                 self.leadership.published().map(|table| Response::Chains(table.awaited_chains(&ids)))
             }
-            (Request::NewerChains(known), _) => match self.leadership.published() {
-                Some(table) => Some(Response::Chains(table.newer_chains(known).await)),
-                None => None,
-            },
             (Request::Era, _) => self.planner.run(move |planner, _| Response::Era(planner.era())).await,
             (Request::Backup, Role::Admin) => self.back_up().await,
             (Request::Metas, _) => self
@@ -167,7 +150,6 @@ impl Handler<Manager> for Service {
                 | Request::ClaimRoom(_)
                 | Request::RecordVolume(..)
                 | Request::Rollbacks(..)
-                | Request::Settled(..)
                 | Request::ReportRelease(_)
                 | Request::AskToReformat(_),
                 _,
@@ -198,9 +180,7 @@ fn within(scope: &Scope, mut metas: Vec<MetaServer>) -> Vec<MetaServer> {
 
 impl Service {
     pub fn new(leadership: Arc<Leadership>, store: catena_store::Role) -> Self {
-        let answering = leadership.clone();
         Self {
-            heartbeats: HeartbeatInbox::new(move |heartbeats| answering.answer(heartbeats)),
             planner: PlannerQueue::start(leadership.clone()),
             leadership,
             store,
@@ -218,23 +198,12 @@ impl Service {
 
     async fn page(&self, since: u64, known: Option<KnownMembers>) -> Option<Response> {
         let page = || Some(self.leadership.published()?.page(since, known));
-        let (bytes, chain_count) = match page()? {
-            page if page.bytes() <= SMALL_PAGE_BYTES => return Some(Response::Table(page.into())),
-            page => (page.bytes(), page.chain_count),
-        };
-        if self.page_rate.turn(bytes, chain_count).await.is_none() {
+        let bytes = page()?.chain_bytes();
+        if bytes > 0 && self.page_rate.turn(bytes).await.is_none() {
             return Some(Response::NotYet);
         }
         // A client that has waited long skips the versions in between.
         Some(Response::Table(page()?.into()))
-    }
-
-    /// The operator need not confirm that a server is off if its machine says so.
-    async fn obey(&self, order: &Admin) -> Option<Response> {
-        let silent = self.leadership.while_leading(|planner, _| planner.servers_in_the_way(order))?;
-        let exited = Admin::ConfirmOff(crate::closed_ports::among(silent).await);
-        self.leadership.while_leading(|planner, now| planner.admin(&exited, now))?;
-        self.durably(|planner, now| planner.admin(order, now)).await
     }
 
     /// Repeats an order until the planner says that it has been committed or refused, for up to
@@ -326,8 +295,7 @@ impl Service {
 
 fn leaderless_warning(volume: u32, status: &Status) -> String {
     let stall = format!(
-        "no meta server leads volume {volume}, so calls on it stall, except on files that hosts have leased: check \
-         its meta servers and its store"
+        "no meta server leads volume {volume}, so calls on it stall: check its meta servers and its store"
     );
     let servers = &status.awaited_servers;
     // A meta server that names its witnesses reports its own wait.

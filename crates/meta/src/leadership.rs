@@ -7,27 +7,24 @@ use std::time::{Duration, Instant};
 
 use catena_chunk_client::ChunkClient;
 use catena_monitor::Encoder;
-use catena_os::{Mutex, clock, thread};
 use catena_store::{Leader, Role};
 use catena_types::Era;
 use catena_types::heartbeat::Lineage;
 use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
-use catena_wire::meta::{BackupPage, Error, Join, LogPosition, Meta, Reply, Request, Response};
-use catena_wire::task::{self, sleep, timeout};
+use catena_wire::meta::{BackupPage, Error, LogPosition, Meta, Reply, Request, Response};
 use catena_wire::upgrade::LevelFollower;
 use catena_wire::{Credentials, Handler, Peer, conditions, encoding};
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
-use crate::drive_witnesses::next_groups::{HeardGroups, follows_unbegun_term};
 use crate::drive_witnesses::{Absences, Hearing, Roster, watch_fleet};
 use crate::lineage::LineageGuard;
-use crate::log::{Extent, Page, Reader};
-use crate::machine::is_same_machine;
+use crate::log::{Page, Reader, SLACK_BYTES, read_page};
 use crate::metrics::{CallRate, Metrics};
-use crate::packs::{Pack, StoredLog, keeper};
 use crate::relay::Relay;
 use crate::term::Term;
-use crate::volume::{Packing, Settings, Volume};
+use crate::volume::Settings;
 use crate::witnesses::{PositionSigner, Witnesses};
 use crate::{OnDrop, collector};
 
@@ -35,7 +32,6 @@ const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a standby holds a poll, in case it is about to lead. If thousands of clients were refused at
 /// once, their retries would delay its election.
 const ELECTION_WAIT: Duration = Duration::from_millis(200);
-const LARGE_TREE_INODES: usize = 100_000;
 const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const SCHEDULE_FAILS: &str = "snapshot_schedule_fails";
@@ -46,7 +42,7 @@ const GIVE_WAY_FOR: Duration = Duration::from_secs(1);
 /// The standby may do no better, so a server gives way at most this often.
 const GIVE_WAY_INTERVAL: Duration = Duration::from_secs(20);
 
-/// One meta server: it stands by or leads, and passes requests to the current term.
+/// One meta server: it stands by or leads, and passes requests to the current [`Term`].
 pub struct Leadership {
     address: SocketAddr,
     role: Role,
@@ -56,7 +52,6 @@ pub struct Leadership {
     signer: PositionSigner,
     /// Where this server's last term ended, as it is a witness too, and what the drives have had since.
     seen: Mutex<Vec<LogPosition>>,
-    heard_groups: HeardGroups,
     pub absences: Arc<Absences>,
     gave_way_at: Mutex<Option<Instant>>,
     is_new_process: AtomicBool,
@@ -82,7 +77,6 @@ impl Leadership {
             term,
             signer: PositionSigner::new(credentials),
             seen: Mutex::default(),
-            heard_groups: HeardGroups::default(),
             absences: Absences::new(settings.volume).into(),
             gave_way_at: Mutex::default(),
             is_new_process: AtomicBool::new(true),
@@ -92,19 +86,9 @@ impl Leadership {
         }
     }
 
-    /// Runs `action` on the volume, if this server leads it.
-    pub fn with_volume<T>(&self, action: impl FnOnce(&mut Volume) -> T) -> Option<T> {
-        let term = self.term.borrow().clone();
-        term.map(|term| term.with_volume(action))
-    }
-
-    /// As [`Self::with_volume`], but it skips a volume that is in use, and so leaves a simulation's schedule as it is.
-    pub fn peek_at_volume<T>(&self, look: impl FnOnce(&Volume) -> T) -> Option<T> {
-        self.term.borrow().as_ref()?.peek_at_volume(look)
-    }
-
     pub fn measure(&self, encoder: &mut Encoder) {
-        let led = self.with_volume(|volume| (volume.usage(), volume.load()));
+        let term = self.term.borrow().clone();
+        let led = term.map(|term| term.with_volume(|volume| (volume.usage(), volume.load())));
         self.metrics.measure(self.settings.volume, led, encoder);
     }
 
@@ -128,37 +112,17 @@ impl Leadership {
         Ok(())
     }
 
-    /// Stands by and leads in turn. It returns only with an error.
-    pub async fn run(self: &Arc<Self>) -> anyhow::Result<()> {
-        let announcer = task::spawn(self.clone().announce());
-        let _stop = OnDrop(|| announcer.abort());
-        loop {
-            self.lead_one_term().await?;
-        }
-    }
-
-    async fn lead_one_term(&self) -> anyhow::Result<()> {
+    pub async fn lead_one_term(&self) -> anyhow::Result<()> {
         let lineage_guard = self.lineage_guard();
-        let Some((leader, mut reader, lineage_id)) = self.stand_by(&lineage_guard).await? else {
-            return Ok(());
-        };
-        if let Some(batch) =
-            self.missing_group(&leader, Lineage { lineage_id, revision: reader.revision() }).await?
-        {
-            tracing::info!("committing the last leader's last changes, which only its witnesses have");
-            let Ok(()) = leader.commit(batch).await else { return Ok(()) };
-            self.stored_log().catch_up(&mut reader).await?;
-        }
+        let Some((leader, reader, lineage_id)) = self.stand_by(&lineage_guard).await? else { return Ok(()) };
         let witnesses =
             lineage_guard.history().await?.begin_term(Lineage { lineage_id, revision: reader.revision() });
         if self.seen.lock().iter().any(|&seen| witnesses.is_lacking(seen)) {
             return self.refuse_store(&leader, &witnesses).await;
         }
         let Ok(()) = witnesses.history.save(&leader).await else { return Ok(()) };
-        self.heard_groups.clear();
         let roster = Roster::load(&self.role).await?;
-        let has_packs = Pack::load_from(&self.role, 0).await?.is_some();
-        let (tree, log) = reader.into_writer(self.settings.log_slack_bytes);
+        let (tree, log) = reader.into_writer(SLACK_BYTES);
         let volume = self.settings.volume.0;
         tracing::info!(volume, term = leader.term(), inodes = tree.inodes.len(), "leading");
         let term = Term::new(
@@ -170,27 +134,20 @@ impl Leadership {
             witnesses,
             self.absences.clone(),
         );
-        if has_packs {
-            term.with_volume(|volume| volume.record_packing(Packing::Working, Extent::default()));
-        }
         self.term.send_replace(Some(term.clone()));
         let _end = OnDrop(|| {
             self.term.send_replace(None);
             term.end();
             *self.seen.lock() = vec![term.position()];
-            free_in_background(&term);
         });
         term.start_committing(roster, self.metrics.commits.clone())?;
-        crate::revocations::start(&term)?;
         let collect_and_follow = async {
             term.await_witnesses().await;
             collector::start(&term, self.settings.volume)?;
-            keeper::start(&term, self.stored_log(), self.settings).await?;
             lineage_guard.follow(lineage_id, || term.durable_revision()).await
         };
-        let may_give_way = || self.gave_way_at.lock().is_none_or(|at| clock::since(at) >= GIVE_WAY_INTERVAL);
+        let may_give_way = || self.gave_way_at.lock().is_none_or(|at| at.elapsed() >= GIVE_WAY_INTERVAL);
         let is_contradicted = tokio::select! {
-            biased;
             () = term.run() => false,
             () = self.watch_usage(&term) => false,
             never = crate::room_claims::renew_for_ever(&term, self.chunks.manager()) => match never {},
@@ -211,28 +168,9 @@ impl Leadership {
         Ok(())
     }
 
-    /// The [next group](crate::drive_witnesses::next_groups) of a log that ends at `end`, if a witness has one.
-    async fn missing_group(
-        &self,
-        leader: &Leader,
-        end: Lineage,
-    ) -> anyhow::Result<Option<catena_store::Batch>> {
-        let guard = self.lineage_guard();
-        if follows_unbegun_term(&self.role, leader.term()).await
-            && !Roster::load(&self.role).await?.current.is_empty()
-        {
-            self.hear_drives(&guard).await?;
-        }
-        guard
-            .history()
-            .await?
-            .end_of_last_term(end)
-            .map_or(Ok(None), |end| self.heard_groups.batch_after(end))
-    }
-
     async fn give_way(&self, term: &Term) {
         tracing::warn!("giving way to a standby, because this leader cannot reach the volume's witnesses");
-        *self.gave_way_at.lock() = Some(clock::now());
+        *self.gave_way_at.lock() = Some(Instant::now());
         term.end();
         self.term.send_replace(None);
         // If the store does not answer, the term runs out by itself.
@@ -255,11 +193,11 @@ impl Leadership {
         &self,
         lineage_guard: &LineageGuard<'_>,
     ) -> anyhow::Result<Option<(Leader, Reader, u64)>> {
-        let (mut reader, began) = (Reader::default(), clock::now());
+        let (mut reader, began) = (Reader::default(), Instant::now());
         self.role.check_members().await?;
         // Before the log is read, since the formats of a higher level would look like damage.
         self.report_release(true).await?;
-        let lineage_id = lineage_guard.check(&self.stored_log(), &mut reader).await?;
+        let lineage_id = lineage_guard.check(&mut reader).await?;
         // A volume that is new has nothing to lose yet.
         let hear_drives =
             |is_new: bool| async move { if is_new { Ok(()) } else { self.hear_drives(lineage_guard).await } };
@@ -267,35 +205,24 @@ impl Leadership {
             self.role.check_for_loss(hear_drives(lineage_id.is_none())).await?;
         }
         self.report_release(false).await?;
-        tracing::info!(volume = self.settings.volume.0, took = ?clock::since(began), "loaded; standing by");
+        tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
         // A new volume starts in the current era, because an earlier volume with this number may have been
         // lost, and a restored manager would not know of it.
         let era = if reader.revision() == 0 { lineage_guard.era().await? } else { Era::default() };
-        let (address, log) = (self.address.to_string(), self.stored_log());
-        let leader = loop {
-            let follow = async {
-                loop {
-                    sleep(FOLLOW_INTERVAL).await;
-                    if let Err(error) = log.catch_up(&mut reader).await {
-                        return error;
-                    }
+        let address = self.address.to_string();
+        let follow = async {
+            loop {
+                sleep(FOLLOW_INTERVAL).await;
+                if let Err(error) = reader.catch_up(&self.role).await {
+                    return error;
                 }
-            };
-            let leader = tokio::select! {
-                biased;
-                leader = self.role.campaign_with_check(&address, era.first_term(), || hear_drives(false)) => leader?,
-                error = follow => return Err(error),
-            };
-            if !reader.is_left_behind(&self.role).await
-                || Pack::load_from(&self.role, reader.revision()).await?.is_none()
-            {
-                break leader;
             }
-            // Reading packs may take long, or wait for a chain. Another standby may need neither.
-            leader.resign().await;
-            log.catch_up(&mut reader).await?;
         };
-        log.catch_up(&mut reader).await?;
+        let leader = tokio::select! {
+            leader = self.role.campaign_with_check(&address, era.first_term(), || hear_drives(false)) => leader?,
+            error = follow => return Err(error),
+        };
+        reader.catch_up(&self.role).await?;
         if let Err(error) = lineage_guard.check_again(&reader).await {
             // A successor may have trimmed the log.
             return if leader.valid().await.is_ok() { Err(error) } else { Ok(None) };
@@ -316,20 +243,14 @@ impl Leadership {
                 seen.push(position);
             }
         };
-        Hearing {
-            guard: lineage_guard,
-            chunks: &self.chunks,
-            absences: &self.absences,
-            groups: &self.heard_groups,
-            remember,
-        }
-        .hear_enough()
-        .await
+        Hearing { guard: lineage_guard, chunks: &self.chunks, absences: &self.absences, remember }
+            .hear_enough()
+            .await
     }
 
     /// Tells the volume how full its store is, and warns of a limit that is near or a schedule that fails.
     async fn watch_usage(&self, term: &Arc<Term>) {
-        let mut warning_due = clock::now();
+        let mut warning_due = Instant::now();
         let _clear = OnDrop(|| conditions::clear(SCHEDULE_FAILS));
         loop {
             if let Some(bytes) = self.role.store_bytes().await {
@@ -337,12 +258,12 @@ impl Leadership {
             }
             let schedules = term.with_volume(|volume| volume.check_schedules());
             conditions::watch(SCHEDULE_FAILS, "scheduled snapshots are not being taken", schedules);
-            if clock::now() >= warning_due {
+            if Instant::now() >= warning_due {
                 for warning in
                     term.with_volume(|volume| volume.usage()).warnings(self.settings.volume.0.into())
                 {
                     tracing::warn!("{warning}");
-                    warning_due = clock::now() + WARNING_INTERVAL;
+                    warning_due = Instant::now() + WARNING_INTERVAL;
                 }
             }
             sleep(USAGE_INTERVAL).await;
@@ -353,16 +274,9 @@ impl Leadership {
         let epoch = term.with_volume(|volume| volume.latest_epoch());
         term.barrier().await?;
         let lineage_id = term.position().lineage.lineage_id;
-        let Page { segments, next } = self.stored_log().read_page(from).await.map_err(|error| {
-            tracing::warn!("a backup or a check has failed: {error:#}");
-            Error::Damaged
-        })?;
+        let Page { segments, next } = read_page(&self.role, from).await;
         let segments = segments.into_iter().map(Into::into).collect();
         Ok(Reply::Backup(BackupPage { lineage_id, epoch, segments, next }))
-    }
-
-    fn stored_log(&self) -> StoredLog {
-        StoredLog::new(self.settings.volume, &self.role, &self.chunks)
     }
 
     fn lineage_guard(&self) -> LineageGuard<'_> {
@@ -375,7 +289,7 @@ impl Leadership {
     }
 
     /// Tells the manager where this server is, and whether it leads.
-    async fn announce(self: Arc<Self>) {
+    pub async fn announce(self: Arc<Self>) {
         let (mut changes, mut call_rate) = (self.term.subscribe(), CallRate::new());
         let mut has_failed = false;
         loop {
@@ -385,7 +299,7 @@ impl Leadership {
             let calls_per_second = call_rate.sample(&self.metrics);
             let server = MetaServer { volume, address: self.address, term: number, usage, calls_per_second };
             let request = manager::Request::AnnounceMeta(server);
-            let deadline = clock::now() + 4 * ANNOUNCE_TIMEOUT;
+            let deadline = Instant::now() + 4 * ANNOUNCE_TIMEOUT;
             let answer = self.chunks.manager().call(&request, ANNOUNCE_TIMEOUT, deadline).await;
             let had_failed = std::mem::replace(&mut has_failed, answer.is_err());
             match answer {
@@ -409,25 +323,6 @@ impl Leadership {
             let _ = timeout(ANNOUNCE_INTERVAL, changes.changed()).await;
         }
     }
-}
-
-/// Freeing a large tree takes many seconds. The next one is loaded by another thread, for which the allocator would not
-/// reuse that memory.
-fn free_in_background(term: &Arc<Term>) {
-    if term.peek_at_volume(|volume| volume.tree().inodes.len() < LARGE_TREE_INODES) == Some(true) {
-        return;
-    }
-    let term = term.clone();
-    let free = move || {
-        while Arc::strong_count(&term) > 1 {
-            thread::sleep(FOLLOW_INTERVAL);
-        }
-        drop(term);
-        // SAFETY: it takes no pointer, and touches only memory that is free.
-        unsafe { libc::malloc_trim(0) };
-    };
-    // Without the thread, the term's last user frees the tree.
-    let _ = thread::Builder::new().name("free-tree".into()).spawn(free);
 }
 
 /// Every member of the cluster may use the file system, as far as its scope allows.
@@ -484,13 +379,6 @@ impl Handler<Meta> for Leadership {
             }
             Request::RelayRead { chain, chunk, range } => {
                 self.relay.read(term.clone(), &peer.scope, chain, chunk, range).await
-            }
-            request @ Request::Join(Join { client, .. })
-                if is_same_machine(self.address.ip(), peer.address.ip()) =>
-            {
-                let response = term.request(&peer, request).await;
-                term.with_volume(|volume| volume.record_on_leaders_machine(client));
-                response
             }
             request => term.request(&peer, request).await,
         };

@@ -2,7 +2,7 @@
 //!
 //! One process leads each volume and holds all of it in memory; its standbys follow its log.
 //!
-//! - `tree` is the durable state, and `log` its stored form. `packs` moves the log's older part from the store to chains.
+//! - `tree` is the durable state, and `log` its form in the store.
 //! - `volume` makes every decision, and does no I/O. The protocol is described in [`catena_wire::meta`].
 //! - `leadership` follows the log as a standby and runs for election; `term` drives a volume with the store,
 //!   the clock and the network.
@@ -12,7 +12,6 @@
 //! - `worker` and `collector` carry out the volume's decisions on the chains.
 //! - `relay` passes on the writes of hosts that cannot reach the chains.
 
-#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 pub mod check;
 mod collection_failures;
 mod collector;
@@ -20,13 +19,9 @@ mod drive_witnesses;
 mod leadership;
 mod lineage;
 mod log;
-mod machine;
 mod metrics;
-mod packs;
 mod relay;
-#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 pub mod restore;
-mod revocations;
 mod rollbacks;
 mod room_claims;
 mod term;
@@ -48,21 +43,14 @@ use catena_wire::meta::{Meta, VolumeId};
 use catena_wire::upgrade::Reporter;
 use catena_wire::{Credentials, Endpoint, Listener};
 
-pub use crate::leadership::Leadership;
+use crate::leadership::Leadership;
 pub use crate::log::FORMAT;
 pub use crate::volume::Settings;
-
-/// With the longest records that are allowed, a full volume then takes about four fifths of the memory.
-const MEMORY_BYTES_PER_FILE: u64 = 512;
 
 /// A volume's state machine and log, without any I/O, for the simulator and the fuzzer.
 pub mod decisions {
     pub use crate::log::Reader;
-    pub use crate::packs::Pack;
-    pub use crate::restore::begin_anew;
-    pub use crate::restore::damage::{BackupTime, Damage, open_doubt};
-    pub use crate::tree::SessionState;
-    pub use crate::tree::{Change, Tree};
+    pub use crate::tree::Change;
     pub use crate::volume::{GarbageCursor, Job, JobError, Output, Ticket, Time, Volume, Work};
 }
 
@@ -79,8 +67,7 @@ pub struct Config {
     pub listen: SocketAddr,
 
     /// The addresses of all the managers
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
-    #[arg(value_parser = catena_wire::parse_address)]
+    #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',', required = true)]
     pub managers: Vec<SocketAddr>,
 
     /// Where the volume is recorded: etcd's endpoints (http://a:2379,http://b:2379), or a directory for a
@@ -96,12 +83,12 @@ pub struct Config {
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub volume: u16,
 
-    /// Creates are refused once the volume has this many files. Each takes about 300 bytes of memory, and more if it
-    /// is large [default: one for each 512 bytes of this machine's memory, and at least 15 million]
-    #[arg(long, value_name = "N")]
-    pub max_files: Option<u64>,
+    /// Creates are refused once the volume has this many files. Each takes about 360 bytes of memory
+    #[arg(long, value_name = "N", default_value_t = Settings::default().max_inodes)]
+    pub max_files: u64,
 
-    /// etcd's --quota-backend-bytes, in MiB. Creates are refused before etcd fills up
+    /// etcd's --quota-backend-bytes, in MiB. Names and attributes are limited to a fifth of it, so that etcd
+    /// never fills up
     #[arg(long, value_name = "MIB", default_value_t = (Settings::default().store_bytes >> 20) as u32)]
     pub store_mib: u32,
 
@@ -116,16 +103,13 @@ pub struct Config {
 }
 
 /// Stands by or leads until the process is stopped. On SIGTERM a leader hands over to a standby.
-#[allow(clippy::disallowed_methods, reason = "it is never simulated")]
 pub fn run(config: Config) -> anyhow::Result<()> {
     ensure!(!config.listen.ip().is_unspecified(), "--listen needs an address that clients can reach");
-    catena_wire::prioritise_session();
     let source_ip = config.source_ip.or(Some(config.listen.ip()));
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?).with_source_ip(source_ip);
     let settings = Settings {
         volume: VolumeId(config.volume),
-        max_inodes: config.max_files.unwrap_or_else(default_max_files),
-        log_tail_bytes: (u64::from(config.store_mib) << 20) / volume::TAILS_PER_STORE,
+        max_inodes: config.max_files,
         store_bytes: u64::from(config.store_mib) << 20,
         ..Settings::default()
     };
@@ -148,16 +132,17 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     })
 }
 
-/// It is at least the previous release's default.
-fn default_max_files() -> u64 {
-    Settings::default().max_inodes.max(catena_types::usable_memory_bytes() / MEMORY_BYTES_PER_FILE)
-}
-
 async fn serve(listener: Listener, leadership: Arc<Leadership>) -> anyhow::Result<()> {
     let _server = listener.serve::<Meta>(leadership.clone())?;
-
+    let announcer = tokio::spawn(leadership.clone().announce());
+    let _stop = OnDrop(|| announcer.abort());
+    let lead = async {
+        loop {
+            leadership.lead_one_term().await?;
+        }
+    };
     tokio::select! {
-        outcome = resign_on_sigterm(leadership.run(), || leadership.leader()) => outcome,
+        outcome = resign_on_sigterm(lead, || leadership.leader()) => outcome,
         too_old = leadership.level_follower().until_too_old() => Err(too_old.into()),
     }
 }

@@ -11,19 +11,17 @@
 //! - The manager hears only of revisions that are durable, so the true store is never behind it.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use catena_os::clock;
 use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::Era;
 use catena_types::heartbeat::Lineage;
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response, Status};
 use catena_wire::meta::VolumeId;
-use catena_wire::task::sleep;
+use tokio::time::sleep;
 
 use crate::log::Reader;
-use crate::packs::StoredLog;
 use crate::witnesses::History;
 
 const LINEAGE_ID_KEY: &[u8] = b"founding";
@@ -50,9 +48,9 @@ impl LineageGuard<'_> {
     ///
     /// A leader may be advancing both the store and the manager's record meanwhile. So whichever of the two
     /// must not be behind is read second.
-    pub async fn check(&self, log: &StoredLog, reader: &mut Reader) -> anyhow::Result<Option<u64>> {
+    pub async fn check(&self, reader: &mut Reader) -> anyhow::Result<Option<u64>> {
         let volume = self.volume.0;
-        log.catch_up(reader).await?;
+        reader.catch_up(self.role).await?;
         let Some(known) = self.known().await? else {
             // A manager that was restored does not know the volumes that were created after its backup.
             ensure!(
@@ -62,7 +60,7 @@ impl LineageGuard<'_> {
             );
             return Ok(None);
         };
-        log.catch_up(reader).await?;
+        reader.catch_up(self.role).await?;
         match self.lineage_id().await? {
             None => Err(self.refusal("is empty")),
             Some(lineage_id) if lineage_id != known.lineage_id => Err(self.refusal("is another cluster's")),
@@ -108,7 +106,7 @@ impl LineageGuard<'_> {
     /// Gives the volume a lineage ID if it has none, and records the ID with the manager. Returns `None` if
     /// the leader was deposed.
     pub async fn establish(&self, leader: &Leader, revision: u64) -> anyhow::Result<Option<u64>> {
-        let lineage_id = self.lineage_id().await?.unwrap_or_else(catena_os::random);
+        let lineage_id = self.lineage_id().await?.unwrap_or_else(rand::random);
         let Ok(()) = write_lineage_id(leader, lineage_id).await else { return Ok(None) };
         self.record(Lineage { lineage_id, revision }).await.map(|_| Some(lineage_id))
     }
@@ -138,7 +136,7 @@ impl LineageGuard<'_> {
     pub async fn ask(&self, request: &Request) -> anyhow::Result<Response> {
         loop {
             let outcome =
-                self.manager.call(request, ATTEMPT_TIMEOUT, clock::now() + 10 * ATTEMPT_TIMEOUT).await;
+                self.manager.call(request, ATTEMPT_TIMEOUT, Instant::now() + 10 * ATTEMPT_TIMEOUT).await;
             let was_answered = self.was_answered.fetch_or(outcome.is_ok(), Ordering::Relaxed);
             match outcome {
                 Ok(Response::NotYet) => {}

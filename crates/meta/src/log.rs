@@ -3,7 +3,7 @@
 //! Each group commit adds a few numbered segments, however many operations it holds. Standbys replay them as
 //! they appear, so taking over costs the same for ten files as for ten million. When the log is half as large
 //! again as the tree, the leader *rewrites* the tree into the log, a page with each commit, and then deletes
-//! the segments from before the rewrite. All but the newest segments of a long log are in [packs](crate::packs).
+//! the segments from before the rewrite.
 //!
 //! Invariants:
 //! - Segment numbers have no gaps, and the log always holds one whole rewrite or the whole history.
@@ -27,7 +27,7 @@ const SEGMENT_BYTES: usize = 64 << 10;
 /// What a key costs the store besides its value.
 const KEY_COST_BYTES: u64 = 256;
 /// The segments to ask the store for at once.
-pub const WINDOW_SEGMENTS: u64 = 128;
+const WINDOW_SEGMENTS: u64 = 128;
 /// Each commit carries about this much of a rewrite, and deletes at most so many segments.
 const PAGE_BYTES: usize = 48 << 10;
 const TRIM_SEGMENTS: u64 = 256;
@@ -75,10 +75,10 @@ impl Group {
 
 /// The log's extent. Every segment carries it, so that a new leader can carry on.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Extent {
+struct Extent {
     /// No segment below this is left.
     first: u64,
-    pub next: u64,
+    next: u64,
     /// All bytes ever written, including the overhead of each key.
     written_bytes: u64,
 }
@@ -97,17 +97,6 @@ impl Extent {
     fn start_of(era: Era) -> Self {
         Self { first: era.first_revision(), next: era.first_revision(), written_bytes: 0 }
     }
-
-    pub fn bytes_since(self, earlier: Self) -> u64 {
-        self.written_bytes.saturating_sub(earlier.written_bytes)
-    }
-}
-
-/// The part of the log that is needed, once every batch so far has been committed.
-#[derive(Clone, Copy, Debug)]
-pub struct Progress {
-    pub needed_from: Extent,
-    pub end: Extent,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,18 +107,6 @@ struct Header {
 }
 
 impl Header {
-    /// Also returns the segment's body.
-    fn of(segment: &[u8]) -> anyhow::Result<(Self, &[u8])> {
-        let (format, rest) = segment.split_first().context("the volume's log has an empty segment")?;
-        ensure!(
-            (OLDEST_FORMAT..=FORMAT).contains(format),
-            "the volume is stored in meta format {format}, and this release reads only {OLDEST_FORMAT} to {FORMAT}; nothing was changed, so run the release that wrote it"
-        );
-        let (header, body): (Self, _) = postcard::take_from_bytes(rest).context("a damaged log segment")?;
-        ensure!(header.is_possible(), "a damaged log segment");
-        Ok((header, body))
-    }
-
     /// Whether the counters are consistent, and small enough that a leader can go on from them without
     /// overflow.
     fn is_possible(&self) -> bool {
@@ -141,18 +118,7 @@ impl Header {
     }
 }
 
-/// The log's extent once this segment had been written.
-pub fn extent_after(segment: &[u8]) -> anyhow::Result<Extent> {
-    Ok(Header::of(segment)?.0.extent)
-}
-
-pub fn extent_before(segment: &[u8]) -> anyhow::Result<Extent> {
-    let (Header { extent, .. }, body) = Header::of(segment)?;
-    let written_bytes = extent.written_bytes.saturating_sub(body.len() as u64 + KEY_COST_BYTES);
-    Ok(Extent { next: extent.next - 1, written_bytes, ..extent })
-}
-
-pub fn key(number: u64) -> Vec<u8> {
+fn key(number: u64) -> Vec<u8> {
     [PREFIX, &number.to_be_bytes()].concat()
 }
 
@@ -163,61 +129,23 @@ pub struct Page {
     pub next: Option<u64>,
 }
 
-/// Reads up to `count` of the store's segments, from this one on. If the store begins later, the error says where.
+/// Reads from the segment with this number, or from the first that is left.
 ///
 /// It asks for a range of numbers, and not for so many keys: etcd would count all the rest for every page.
-pub async fn read_window(role: &Role, from: u64, count: u64) -> Result<Page, u64> {
+pub async fn read_page(role: &Role, mut from: u64) -> Page {
     loop {
-        let end = from.saturating_add(count);
+        let end = from.saturating_add(WINDOW_SEGMENTS);
         let entries = role.load_range(key(from)..key(end)).await;
-        let first = match entries.first() {
-            Some((first, _)) if *first == key(from) => {
-                let next = entries.last().is_some_and(|(last, _)| *last == key(end - 1)).then_some(end);
-                return Ok(Page {
-                    segments: entries.into_iter().map(|(_, segment)| segment).collect(),
-                    next,
-                });
-            }
-            Some((first, _)) => number_in(first),
-            None => first_stored(role, from).await,
-        };
-        match first {
-            Some(first) if first == from => {}
-            Some(first) => return Err(first),
-            None => return Ok(Page { segments: Vec::new(), next: None }),
+        if let Some((last, _)) = entries.last() {
+            let next = (*last == key(end - 1)).then_some(end);
+            return Page { segments: entries.into_iter().map(|(_, segment)| segment).collect(), next };
+        }
+        let first = role.first_key(key(from)..key(u64::MAX)).await;
+        match first.as_ref().and_then(|key| key.last_chunk()) {
+            Some(number) => from = u64::from_be_bytes(*number),
+            None => return Page { segments: Vec::new(), next: None },
         }
     }
-}
-
-/// As [`read_window`], but goes on to the first segment that the store has.
-pub async fn read_page(role: &Role, mut from: u64, count: u64) -> Page {
-    loop {
-        match read_window(role, from, count).await {
-            Ok(page) => return page,
-            Err(first) => from = first,
-        }
-    }
-}
-
-async fn first_stored(role: &Role, from: u64) -> Option<u64> {
-    number_in(&role.first_key(key(from)..key(u64::MAX)).await?)
-}
-
-fn number_in(key: &[u8]) -> Option<u64> {
-    key.last_chunk().map(|number| u64::from_be_bytes(*number))
-}
-
-/// The first segment that the stored log needs. It reads all that the store holds.
-pub async fn needed_from(role: &Role) -> anyhow::Result<u64> {
-    let (mut needed_from, mut next) = (0, Some(0));
-    while let Some(from) = next {
-        let page = read_page(role, from, WINDOW_SEGMENTS).await;
-        for segment in &page.segments {
-            needed_from = Header::of(segment)?.0.closes.map_or(needed_from, |it| it.needed_from.next);
-        }
-        next = page.next;
-    }
-    Ok(needed_from)
 }
 
 /// Whether the stored log has reached this revision.
@@ -232,27 +160,24 @@ pub struct Reader {
     extent: Extent,
     compaction: Compaction,
     open: Option<Group>,
-    /// The segment from which the tree was built.
-    began_at: u64,
     latest_epoch: Epoch,
 }
 
 impl Reader {
-    /// The first segment that is needed, as of the last that was read.
-    pub fn needed_from(&self) -> u64 {
-        self.extent.first.max(self.compaction.needed_from.next)
-    }
-
-    /// At the end of the log: fails unless the segments that were read hold the whole tree.
-    pub fn check_whole(&self) -> anyhow::Result<()> {
-        let missing = self.needed_from()..self.began_at;
-        ensure!(missing.is_empty(), "the volume's log lacks its segments {missing:?}; see 'catena restore'");
-        Ok(())
-    }
-
-    /// Whether the next segment has already left the store.
-    pub async fn is_left_behind(&self, role: &Role) -> bool {
-        first_stored(role, self.revision()).await.is_some_and(|first| first > self.revision())
+    /// Reads to the end of the log. Dropping the future loses nothing.
+    pub async fn catch_up(&mut self, role: &Role) -> anyhow::Result<()> {
+        let fetch = |from| {
+            let role = role.clone();
+            tokio::spawn(async move { read_page(&role, from).await })
+        };
+        let mut page = read_page(role, self.extent.next).await;
+        loop {
+            // The next page is on its way while this one is replayed.
+            let coming = page.next.map(fetch);
+            page.segments.iter().try_for_each(|segment| self.read(segment))?;
+            let Some(coming) = coming else { return Ok(()) };
+            page = coming.await?;
+        }
     }
 
     /// Counts the segments that were ever written, up to the last that was read.
@@ -277,10 +202,16 @@ impl Reader {
 
     /// Replays the next segment. A group's changes take effect with its closing segment.
     pub fn read(&mut self, segment: &[u8]) -> anyhow::Result<()> {
-        let (header, body) = Header::of(segment)?;
+        let (format, rest) = segment.split_first().context("the volume's log has an empty segment")?;
+        ensure!(
+            (OLDEST_FORMAT..=FORMAT).contains(format),
+            "the volume is stored in meta format {format}, and this release reads only {OLDEST_FORMAT} to {FORMAT}; nothing was changed, so run the release that wrote it"
+        );
+        let (header, body): (Header, _) = postcard::take_from_bytes(rest).context("a damaged log segment")?;
+        ensure!(header.is_possible(), "a damaged log segment");
         if header.extent.next != self.extent.next + 1 {
             // What lay between has been trimmed, so what is left holds a whole rewrite.
-            *self = Self { began_at: header.extent.next - 1, ..Self::default() };
+            *self = Self::default();
         }
         self.extent = header.extent;
         if header.opens {
@@ -298,7 +229,7 @@ impl Reader {
         Ok(())
     }
 
-    /// The tree as of the last complete group.
+    #[cfg(test)]
     pub fn tree(&self) -> &Tree {
         &self.tree
     }
@@ -320,13 +251,7 @@ impl Reader {
     pub fn into_writer(self, slack_bytes: u64) -> (Tree, Writer) {
         (
             self.tree,
-            Writer {
-                extent: self.extent,
-                compaction: self.compaction,
-                slack_bytes,
-                needs_witnesses: false,
-                packs: Packs::default(),
-            },
+            Writer { extent: self.extent, compaction: self.compaction, slack_bytes, needs_witnesses: false },
         )
     }
 }
@@ -338,18 +263,6 @@ pub struct Writer {
     compaction: Compaction,
     slack_bytes: u64,
     needs_witnesses: bool,
-    packs: Packs,
-}
-
-/// What compaction must know of the log's [packs](crate::packs).
-#[derive(Debug, Default)]
-struct Packs {
-    /// The store has no segment before this.
-    moved: Extent,
-    /// A rewrite pauses while the store holds more of the log than this.
-    max_bytes_in_store: Option<u64>,
-    /// Some segment below this may have been lost.
-    lost_below: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -368,7 +281,6 @@ impl Writer {
             extent,
             compaction: Compaction { pass, ..Compaction::default() },
             slack_bytes: SLACK_BYTES,
-            packs: Packs::default(),
             needs_witnesses: false,
         }
     }
@@ -387,28 +299,6 @@ impl Writer {
         self.extent.written_bytes.saturating_sub(self.compaction.needed_from.written_bytes)
     }
 
-    pub fn progress(&self) -> Progress {
-        Progress { needed_from: self.compaction.needed_from, end: self.extent }
-    }
-
-    /// The store has no segment before `moved`.
-    pub fn record_moved(&mut self, moved: Extent, max_bytes_in_store: Option<u64>) {
-        (self.packs.moved, self.packs.max_bytes_in_store) = (moved, max_bytes_in_store);
-    }
-
-    pub fn record_lost(&mut self, below: u64) {
-        self.packs.lost_below = self.packs.lost_below.max(below);
-    }
-
-    fn wants_to_rewrite(&self) -> bool {
-        self.compaction.pass.is_some() || self.compaction.needed_from.next < self.packs.lost_below
-    }
-
-    fn awaits_packs(&self) -> bool {
-        let bytes_in_store = self.stored_bytes().min(self.extent.bytes_since(self.packs.moved));
-        self.packs.max_bytes_in_store.is_some_and(|max_bytes| bytes_in_store > max_bytes)
-    }
-
     /// What a rewrite has yet to add before anything can be trimmed: the one under way, or else the next.
     pub fn rewrite_bytes_left(&self, tree: &Tree) -> u64 {
         let rewritten_bytes = self.compaction.pass.as_ref().map_or(0, |pass| pass.rewritten_bytes);
@@ -417,8 +307,7 @@ impl Writer {
 
     /// Whether a commit would be useful even with no changes.
     pub fn needs_compaction(&self) -> bool {
-        self.wants_to_rewrite() && !self.awaits_packs()
-            || self.extent.first < self.compaction.needed_from.next
+        self.compaction.pass.is_some() || self.extent.first < self.compaction.needed_from.next
     }
 
     /// Encodes a group, with the next step of compaction. `tree` must have had `group` applied, and nothing
@@ -427,8 +316,6 @@ impl Writer {
         self.needs_witnesses = group.needs_witnesses;
         let mut batch = Batch::default();
         // Before the rewrite goes on: a rewrite that ends in this group is not durable yet.
-        self.extent.first =
-            self.extent.first.max(self.packs.moved.next.min(self.compaction.needed_from.next));
         let trimmed = self.extent.first
             ..self.compaction.needed_from.next.clamp(self.extent.first, self.extent.first + TRIM_SEGMENTS);
         self.extent.first = trimmed.end;
@@ -460,10 +347,7 @@ impl Writer {
 
     fn rewrite(&mut self, group: &mut Group, tree: &Tree) {
         let live_bytes = tree.totals.record_bytes + self.compaction.uncounted_bytes;
-        let is_due = self.wants_to_rewrite() || self.stored_bytes() > live_bytes / 2 * 3 + self.slack_bytes;
-        if self.awaits_packs() {
-            return;
-        } else if self.compaction.pass.is_none() && is_due {
+        if self.compaction.pass.is_none() && self.stored_bytes() > live_bytes / 2 * 3 + self.slack_bytes {
             self.compaction.pass =
                 Some(Pass { rewrite: Rewrite::default(), began: self.extent, rewritten_bytes: 0 });
         }

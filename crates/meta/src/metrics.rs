@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use catena_monitor::{Encoder, Histogram, Labels, Timer};
-use catena_os::clock;
 use catena_wire::meta::{Error, Operation, Request, Response, Usage, VolumeId};
 
 use crate::volume::Load;
@@ -32,16 +31,16 @@ impl CallRate {
     const WINDOW: Duration = Duration::from_secs(1);
 
     pub fn new() -> Self {
-        Self { window_start: clock::now(), calls_at_start: 0, per_second: 0 }
+        Self { window_start: Instant::now(), calls_at_start: 0, per_second: 0 }
     }
 
     /// The rate in the last complete window.
     pub fn sample(&mut self, metrics: &Metrics) -> u64 {
-        let elapsed = clock::since(self.window_start);
+        let elapsed = self.window_start.elapsed();
         if elapsed >= Self::WINDOW {
             let calls: u64 = metrics.calls.iter().map(Histogram::count).sum();
             let per_second = ((calls - self.calls_at_start) as f64 / elapsed.as_secs_f64()).round() as u64;
-            *self = Self { window_start: clock::now(), calls_at_start: calls, per_second };
+            *self = Self { window_start: Instant::now(), calls_at_start: calls, per_second };
         }
         self.per_second
     }
@@ -60,12 +59,8 @@ impl Metrics {
             | ConfirmLocks { .. }
             | ConfirmSize { .. }
             | ReportOpens { .. }
-            | ReturnPages { .. }
             | AnnounceSize { .. }
-            | AnnounceAppend { .. }
-            | OrderedSize { .. }
             | AwaitFence { .. }
-            | SettleWrites { .. }
             | Leave => {
                 return None;
             }
@@ -76,8 +71,6 @@ impl Metrics {
             | Open { .. }
             | List { .. }
             | ListViews { .. }
-            | LeasePage { .. }
-            | ListPage { .. }
             | CheckNames { .. }
             | GetXattr { .. }
             | ListXattrs { .. } => 0,
@@ -94,8 +87,6 @@ impl Metrics {
             | ResumeWriting { .. } => 2,
             Append { .. }
             | OrderAppend { .. }
-            | ReturnAppendLease { .. }
-            | OrderWrite { .. }
             | OrderDirectAppend { .. }
             | PlaceDirectAppend { .. }
             | AwaitAppends { .. } => 3,

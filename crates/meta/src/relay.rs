@@ -9,10 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use catena_chunk_client::{Deadline, Error as ChunkError, Outcome, Piece};
 use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Refusal};
-use catena_wire::Scope;
 use catena_wire::meta::{Error, RelayedWrite, Reply, Response, VolumeId};
 use catena_wire::storage::{self, Route};
-use catena_wire::task;
+use catena_wire::{Scope, runtime};
 use tokio::sync::Semaphore;
 
 use crate::rollbacks::OwnVolume;
@@ -87,8 +86,7 @@ impl Relay {
 
     /// The storage server sees only meta's credentials, so the client's are checked here.
     fn check(&self, scope: &Scope, chunk: Option<ChunkId>) -> Result<(), Error> {
-        let is_foreign = chunk
-            .is_some_and(|chunk| VolumeId::of(chunk.inode) != self.volume || VolumeId::is_log(chunk.inode));
+        let is_foreign = chunk.is_some_and(|chunk| VolumeId::of(chunk.inode) != self.volume);
         if is_foreign || !scope.may_write(self.volume) { Err(Error::Forbidden) } else { Ok(()) }
     }
 
@@ -98,6 +96,6 @@ impl Relay {
             let _permit = permit;
             work()
         };
-        task::spawn_blocking(holding_permit).await.unwrap_or(Err(Error::Busy))
+        runtime().spawn_blocking(holding_permit).await.unwrap_or(Err(Error::Busy))
     }
 }

@@ -1,15 +1,12 @@
-//! Tells a volume of the chains that have been rolled back or are unproven, and
-//! lets the leader's own reads and writes ask it about chunks.
+//! Tells a volume of the chains that have been rolled back, and lets the leader's own reads and writes ask it about chunks.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catena_chunk_client::Arbiter;
-use catena_os::clock;
-use catena_types::Feature;
 use catena_wire::manager::{MAX_CHAINS_ASKED, Request, Response};
 use catena_wire::meta::{DoubtQuery, Verdict, VolumeId};
-use catena_wire::task::sleep;
+use tokio::time::sleep;
 
 use crate::term::Term;
 
@@ -29,26 +26,12 @@ pub async fn follow(term: &Arc<Term>, volume: VolumeId) {
                 continue;
             }
             let request = Request::Rollbacks(volume.0.into(), wanted);
-            match term.chunks.manager().call(&request, TIMEOUT, clock::now() + 2 * TIMEOUT).await {
+            match term.chunks.manager().call(&request, TIMEOUT, Instant::now() + 2 * TIMEOUT).await {
                 Ok(Response::Rollbacks(rollbacks)) => term.with_volume(|it| it.learn_rollbacks(rollbacks)),
                 answer => tracing::warn!(?answer, "calls on rolled back chains wait until a manager answers"),
             }
         }
-        follow_unproven(term, volume).await;
         sleep(INTERVAL).await;
-    }
-}
-
-async fn follow_unproven(term: &Arc<Term>, volume: VolumeId) {
-    if !term.chunks.format_level().allows(Feature::Doubts) {
-        return;
-    }
-    let withholding = term.chunks.withholding_chains();
-    for chains in term.with_volume(|it| it.follow_unproven(&withholding)).chunks(MAX_CHAINS_ASKED) {
-        let request = Request::Settled(volume.0.into(), chains.to_vec());
-        let answer = term.chunks.manager().call(&request, TIMEOUT, clock::now() + 2 * TIMEOUT).await;
-        let Ok(Response::Settled(settled)) = answer else { return };
-        term.with_volume(|it| it.learn_settled(settled));
     }
 }
 
@@ -58,9 +41,5 @@ pub struct OwnVolume<'a>(pub &'a Arc<Term>);
 impl Arbiter for OwnVolume<'_> {
     fn judge(&self, query: DoubtQuery, _: &dyn Fn() -> bool) -> Option<Verdict> {
         self.0.with_volume(|volume| volume.judge(query)).ok().filter(|_| self.0.confirm())
-    }
-
-    fn is_settled(&self, query: DoubtQuery, _: &dyn Fn() -> bool) -> bool {
-        self.0.with_volume(|volume| volume.is_settled(query)) && self.0.confirm()
     }
 }

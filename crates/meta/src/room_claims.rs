@@ -2,20 +2,16 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use catena_os::clock;
 use catena_types::Moment;
 use catena_wire::LeaderClient;
 use catena_wire::manager::{Manager, Request, Response};
-use catena_wire::task;
 
 use crate::term::Term;
 use crate::volume::Supply;
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// While room is short, writes can use only so much of it for each new figure.
-const INTERVAL_WHILE_SHORT: Duration = Duration::from_millis(20);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub async fn renew_for_ever(term: &Arc<Term>, manager: &LeaderClient<Manager>) -> Infallible {
@@ -23,14 +19,13 @@ pub async fn renew_for_ever(term: &Arc<Term>, manager: &LeaderClient<Manager>) -
         let asked = Moment::now();
         let request = Request::ClaimRoom(term.with_volume(|volume| volume.room_claim(term.number())));
         let set = |supply| term.with_volume(|volume| volume.set_supply(supply));
-        match manager.round(&request, ATTEMPT_TIMEOUT, clock::now() + 4 * ATTEMPT_TIMEOUT).await {
+        match manager.round(&request, ATTEMPT_TIMEOUT, Instant::now() + 4 * ATTEMPT_TIMEOUT).await {
             Ok(Response::Room(room)) => set(Supply::Known(room, asked)),
             // The claim was downgraded for a manager of the previous release.
             Ok(Response::Era(_)) => set(Supply::Unlimited),
             // The last limit stays, and writes beyond it wait.
             answer => tracing::debug!(?answer, "the manager has not said how much room there is"),
         }
-        let is_short = term.with_volume(|volume| volume.awaits_measurement());
-        task::sleep(if is_short { INTERVAL_WHILE_SHORT } else { INTERVAL }).await;
+        tokio::time::sleep(INTERVAL).await;
     }
 }

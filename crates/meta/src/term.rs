@@ -5,7 +5,7 @@
 //! connections alive. One thread commits, so each group holds whatever arrived while the one before it was on
 //! its way.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -13,14 +13,13 @@ use std::time::Duration;
 
 use catena_chunk_client::ChunkClient;
 use catena_monitor::Histogram;
-use catena_os::collections::HashMap;
-use catena_os::{Condvar, Mutex, clock, thread};
 use catena_store::{Batch, Deposed, Leader};
 use catena_types::Moment;
 use catena_wire::meta::{Error, LogPosition, Request, Response, Timestamp, VolumeId};
-use catena_wire::task::{self, sleep, timeout};
-use catena_wire::{CredentialsId, Peer, Scope};
+use catena_wire::{CredentialsId, Peer, Scope, runtime};
+use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::drive_witnesses::{Absences, Fleet, Interruption, Need, Recorder, Roster};
 use crate::log::Writer;
@@ -35,8 +34,6 @@ const VALIDITY_WAIT: Duration = Duration::from_millis(200);
 const REQUESTS_PER_BATCH: usize = 32;
 /// How often the thread that commits looks after the witnesses, while there is nothing to commit.
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
-/// How long changes that nobody waits for are kept back, so that the next call need not wait behind their commit.
-const MAX_DEFERRAL: Duration = Duration::from_millis(5);
 
 /// A volume and its leader lease, shared by the tasks and threads of one term.
 pub struct Term {
@@ -108,7 +105,7 @@ impl Term {
         volume.set_supply(Supply::Awaited);
         let working = leader.clone();
         volume.on_progress = OnProgress(Box::new(move || working.record_progress()));
-        let state = Mutex::new(State { volume, waiting: HashMap::default(), tickets: 0 });
+        let state = Mutex::new(State { volume, waiting: HashMap::new(), tickets: 0 });
         Arc::new(Self {
             leader,
             chunks,
@@ -197,13 +194,12 @@ impl Term {
                 term.contradict();
             }
         };
-        thread::Builder::new().name("commit".into()).spawn(commit).map(drop)
+        std::thread::Builder::new().name("commit".into()).spawn(commit).map(drop)
     }
 
     /// Returns when the leader has been deposed.
     pub async fn run(self: &Arc<Self>) {
         tokio::select! {
-            biased;
             () = self.leader.deposed() => {}
             () = self.tick_for_ever() => {}
             never = self.leader.renew_while_working(|| drop(self.state.lock())) => match never {},
@@ -233,15 +229,11 @@ impl Term {
 
     /// Blocks on a [`Self::barrier`], and returns whether it succeeded. For threads outside the runtime.
     pub fn confirm(self: &Arc<Self>) -> bool {
-        task::block_on(self.barrier()).is_ok()
+        runtime().block_on(self.barrier()).is_ok()
     }
 
     pub fn with_volume<T>(self: &Arc<Self>, action: impl FnOnce(&mut Volume) -> T) -> T {
         self.with_state(|state| action(&mut state.volume))
-    }
-
-    pub fn peek_at_volume<T>(&self, look: impl FnOnce(&Volume) -> T) -> Option<T> {
-        self.state.try_lock().map(|state| look(&state.volume))
     }
 
     async fn ask(self: &Arc<Self>, input: Input) -> Response {
@@ -281,7 +273,7 @@ impl Term {
         inbox.is_being_served = !inbox.inputs.is_empty();
         if inbox.is_being_served {
             let term = self.clone();
-            task::spawn(async move { term.serve_inbox() });
+            runtime().spawn(async move { term.serve_inbox() });
         }
     }
 
@@ -313,7 +305,7 @@ impl Term {
     /// A job needs no proof of leadership: whatever a deposed leader writes, its successor fences or ignores.
     fn start(self: &Arc<Self>, job: Job) {
         let term = self.clone();
-        task::spawn_blocking(move || {
+        runtime().spawn_blocking(move || {
             let result = worker::perform(&term.chunks, &OwnVolume(&term), &job, &|| term.has_ended());
             if !term.has_ended() {
                 term.with_volume(|volume| volume.finished(job.inode, result, now()));
@@ -322,21 +314,22 @@ impl Term {
     }
 
     /// Saves the volume's changes in the store, a group at a time. A reply is held until the changes that it depends on
-    /// are saved: `Volume::committed` releases it, and [`Self::with_state`] sends it. Meanwhile, drives record the
-    /// group too, so that they can show if the store loses the changes.
+    /// are saved: `Volume::committed` releases it, and [`Self::with_state`] sends it. Before that, drives record the
+    /// log's position, so that they can show if the store loses the changes.
     fn commit_for_ever(self: &Arc<Self>, roster: Roster, commits: &Histogram) -> Result<(), Interruption> {
         let mut drives = Recorder::new(self, roster);
         drives.record(Need::before_answering(false))?;
         loop {
-            let Some(group @ (_, revision, _)) = self.next_group(drives.wants_commit()) else {
+            let Some((batches, revision, need)) = self.next_group(drives.wants_commit()) else {
                 drives.tend()?;
                 continue;
             };
             let _timer = commits.time();
-            drives.record_group(group, |batches| {
-                let stored = batches.into_iter().try_for_each(|batch| self.leader.commit_blocking(batch));
-                stored.map(|()| self.durable_revision.store(revision, Ordering::Relaxed))
-            })?;
+            batches
+                .into_iter()
+                .try_for_each(|batch| self.leader.commit_blocking(batch, runtime().handle()))?;
+            self.durable_revision.store(revision, Ordering::Relaxed);
+            drives.record(need)?;
             self.with_volume(Volume::committed);
         }
     }
@@ -347,9 +340,6 @@ impl Term {
         if !is_wanted && !state.volume.wants_commit() {
             self.changed.wait_for(&mut state, IDLE_INTERVAL);
         }
-        let may_defer =
-            |state: &mut State| !is_wanted && !self.has_ended() && state.volume.may_defer_commit();
-        self.changed.wait_while_until(&mut state, may_defer, clock::now() + MAX_DEFERRAL);
         let volume = &mut state.volume;
         let batches = (!self.has_ended() && (is_wanted || volume.wants_commit())).then(|| volume.seal())?;
         Some((

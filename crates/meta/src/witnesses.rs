@@ -12,11 +12,11 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use catena_os::Mutex;
 use catena_store::{Batch, Deposed, Leader, Role};
-use catena_types::heartbeat::{Lineage, TermPosition};
+use catena_types::heartbeat::Lineage;
 use catena_wire::meta::LogPosition;
 use catena_wire::{Credentials, CredentialsId, Signature};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const HISTORY_KEY: &[u8] = b"history";
@@ -43,18 +43,12 @@ impl History {
     pub async fn save(&self, leader: &Leader) -> Result<(), Deposed> {
         let mut batch = Batch::default();
         batch.put(HISTORY_KEY, postcard::to_stdvec(self).expect("a vector never fills up"));
-        crate::drive_witnesses::next_groups::mark_begun(&mut batch, leader.term());
         leader.commit(batch).await
-    }
-
-    /// Where the store's last term has ended, if its log has this lineage.
-    pub fn end_of_last_term(&self, lineage: Lineage) -> Option<TermPosition> {
-        self.terms.last().map(|&(term_id, _)| TermPosition { term_id, lineage })
     }
 
     /// Adds a term that begins on a store with this lineage.
     pub fn begin_term(mut self, lineage: Lineage) -> Witnesses {
-        let term_id = catena_os::random();
+        let term_id = rand::random();
         self.terms.push((term_id, lineage.revision));
         self.terms.drain(..self.terms.len().saturating_sub(MAX_TERMS));
         Witnesses { history: self, lineage_id: lineage.lineage_id, term_id }

@@ -1,18 +1,17 @@
 //! Carries out a volume's jobs on the chains.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use catena_chunk_client::{Arbiter, ChunkClient, Deadline, Error, Outcome, Piece};
-use catena_os::{clock, thread};
 use catena_types::{
     Buffer, CHUNK_BYTES, ChainId, ChunkId, FilePart, Layout, Operation, Patch, Payload, Place, Refusal, Run,
     Stripe,
 };
 
-use crate::volume::{IfShort, Job, JobError, Work};
+use crate::volume::{Job, JobError, Work};
 
 /// Longer than a chain's failover. A job that times out lets the volume decide again, for example on another
 /// chain.
@@ -20,11 +19,8 @@ const JOB_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a write to a chain that is only slow, as it is on a full link. Giving up would cost a fence and a
 /// trim, during which no append is accepted, and then the same bytes would join the same queues again.
 const SLOW_CHAIN_TIMEOUT: Duration = Duration::from_secs(120);
-const WAIT_FOR_SECOND_COPY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_STALL: Duration = Duration::from_millis(100);
 const THREADS_PER_JOB: usize = 32;
-/// How many requests for groups of chains a job, or the collector, has in progress.
-pub const DRIVES_AT_ONCE: usize = 64;
 
 type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
@@ -40,19 +36,11 @@ pub fn perform(
         Work::Write { offset, records, holes, bound, planned } => {
             worker.write(pieces(*offset, records, holes), bound, planned)
         }
-        Work::Repair { fence, trim } => worker.repair(fence, *trim).map_err(|error| match (error, trim) {
-            (JobError::Stalled, Some((_, place, _))) if worker.should_leave(place.chain) => {
-                JobError::ShortChain
-            }
-            (error, _) => error,
-        }),
-        // A chunk that is not frozen can still be trimmed in place, once its chain has its copies again.
-        &Work::Copy { chain, chunk, length } => worker
-            .copy(chain, chunk, length)
-            .map_err(|error| if chunk.generation < job.frozen_below { error } else { JobError::Stalled }),
+        Work::Repair { fence, trim } => worker.repair(fence, *trim),
+        &Work::Copy { chain, chunk, length } => worker.copy(chain, chunk, length),
     };
     if result == Err(JobError::Stalled) {
-        thread::sleep(PAUSE_AFTER_STALL);
+        std::thread::sleep(PAUSE_AFTER_STALL);
     }
     result
 }
@@ -66,9 +54,9 @@ pub fn in_parallel<T: Sync, R: Send>(items: &[T], threads: usize, action: impl F
             .map(&action)
             .collect::<Vec<_>>()
     };
-    thread::scope(|scope| {
+    std::thread::scope(|scope| {
         // If a thread cannot be had, the others do its share.
-        let spawn = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
+        let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
         let helpers: Vec<_> = (1..threads.min(items.len())).filter_map(spawn).collect();
         let mut results = work();
         results
@@ -147,11 +135,9 @@ impl Worker<'_> {
     }
 
     fn repair(&self, chains: &[ChainId], trim: Option<(u64, Place, u32)>) -> Result<Layout, JobError> {
-        let (began, took_one_copy) = (clock::now(), AtomicBool::new(false));
-        let fence =
-            |&chain: &ChainId| self.fence(chain, began, &took_one_copy).err().map(|error| (chain, error));
-        let left = self.fence_together(chains);
-        let failures = Vec::from_iter(in_parallel(&left, THREADS_PER_JOB, fence).into_iter().flatten());
+        let began = Instant::now();
+        let fence = |&chain: &ChainId| self.fence(chain, began).err().map(|error| (chain, error));
+        let failures = Vec::from_iter(in_parallel(chains, THREADS_PER_JOB, fence).into_iter().flatten());
         if let Some((_, error)) = failures.first() {
             return Err(match self.classify(error) {
                 JobError::Stalled if self.job.blocks_readers && failures.len() < chains.len() => {
@@ -160,21 +146,14 @@ impl Worker<'_> {
                 other => other,
             });
         }
-        if took_one_copy.into_inner() {
-            let proposed = trim.filter(|_| self.job.if_short == IfShort::FenceAndFind);
-            return Err(proposed.map_or(JobError::FencedOneCopy, |chunk| self.find_on_one_copy(chunk)));
+        if self.accepts_one_copy(began) {
+            return Err(JobError::FencedOneCopy);
         }
         let Some((index, place, keep)) = trim else { return Ok(Layout::default()) };
         let operation = Operation::Patch { patch: Patch { keep, offset: 0, length: 0 }, create: false };
         match self.patch(index, place, operation, &Payload::default()) {
             // A lost chunk has no stray bytes, and must not make the rest of the file unreadable.
             Err(Error::Refused { refusal: Refusal::Absent, .. }) => Ok(Layout::default()),
-            Ok(())
-                if self.job.checks_length
-                    && self.ends_within(place.chain, place.chunk(self.job.inode, index), keep - 1)? =>
-            {
-                Ok(Layout::default())
-            }
             // Whatever was on an abandoned chain must read as lost, so it is taken to have been there.
             Ok(()) | Err(Error::Abandoned(_)) => Ok(Layout::from_iter([Run::single(index, place)])),
             Err(error) => Err(match self.classify(&error) {
@@ -185,81 +164,32 @@ impl Worker<'_> {
         }
     }
 
-    /// Fences what one request to each drive can, and returns the chains that are left.
-    fn fence_together(&self, chains: &[ChainId]) -> Vec<ChainId> {
-        if chains.len() <= THREADS_PER_JOB {
-            return chains.to_vec();
-        }
-        let fences = Vec::from_iter(chains.iter().map(|&chain| (chain, ChunkId::fence_of(self.job.inode))));
-        let fence = |group: &Vec<(ChainId, ChunkId)>| {
-            let deadline = Deadline::within(JOB_TIMEOUT / 2).unless(self.cancelled);
-            let is_done = self.chunks.try_write_each(group, self.job.epoch, Operation::Fence, deadline);
-            Vec::from_iter(
-                group.iter().zip(is_done).filter_map(|(&(chain, _), is_done)| (!is_done).then_some(chain)),
-            )
-        };
-        in_parallel(&self.chunks.group_by_drive(&fences, |(chain, _)| chain), DRIVES_AT_ONCE, fence).concat()
+    /// Once the job has waited in vain for a second copy, one is enough if readers are waiting too.
+    fn accepts_one_copy(&self, began: Instant) -> bool {
+        self.job.blocks_readers && began.elapsed() >= JOB_TIMEOUT
     }
 
-    /// A fence on one copy costs the chain its heirs, so readers first wait a little for a second copy to return.
-    fn accepts_one_copy(&self, chain: ChainId, began: Instant) -> bool {
-        if self.job.blocks_readers || self.job.if_short == IfShort::FenceAndFind {
-            self.chunks.lacks_copies(chain)
-                && (clock::since(began) >= WAIT_FOR_SECOND_COPY
-                    || self.chunks.unchanged_for(chain) >= JOB_TIMEOUT)
-        } else {
-            self.job.if_short == IfShort::Fence && self.chunks.substitute_for(chain, &[]).is_some()
-        }
-    }
-
-    fn should_leave(&self, chain: ChainId) -> bool {
-        self.job.if_short == IfShort::Leave && self.chunks.substitute_for(chain, &[]).is_some()
-    }
-
-    fn fence(&self, chain: ChainId, began: Instant, took_one_copy: &AtomicBool) -> Result<(), Error> {
+    fn fence(&self, chain: ChainId, began: Instant) -> Result<(), Error> {
         let Job { inode, epoch, .. } = *self.job;
-        let fence = |deadline: Deadline<'_>| self.chunks.fence(chain, inode, epoch, deadline);
-        let is_urgent = || self.accepts_one_copy(chain, began);
-        if !is_urgent() {
-            let outcome =
-                self.on_chain_unless(chain, false, &|| is_urgent() || self.should_leave(chain), fence);
-            if outcome.is_ok() || !is_urgent() {
-                return outcome.map(drop);
-            }
-        }
-        let version = self.on_chain(chain, false, |deadline| fence(deadline.accepting_one_copy()))?;
-        let had_copies =
-            self.chunks.chain(chain).is_some_and(|it| it.version == version.chain && it.takes_writes());
-        took_one_copy.fetch_or(!had_copies, Ordering::Relaxed);
-        Ok(())
-    }
-
-    /// Ends a repair that could fence a proposal's chain, but cannot trim there.
-    fn find_on_one_copy(&self, (index, place, length): (u64, Place, u32)) -> JobError {
-        let chunk = place.chunk(self.job.inode, index);
-        let outcome = self.on_chain(place.chain, false, |deadline| {
-            self.chunks.read(&mut [Piece::new(place.chain, chunk, 0, &mut [])], deadline)
-        });
-        match outcome.as_deref() {
-            Ok(&[Outcome::Filled { chunk_length, .. }])
-                if chunk_length >= length || !self.job.checks_length =>
-            {
-                JobError::FoundOnOneCopy
-            }
-            Ok(_) => JobError::FencedOneCopy,
-            Err(_) => JobError::Stalled,
-        }
+        let is_urgent = || self.accepts_one_copy(began);
+        let attempt = |is_urgent: bool| {
+            self.on_chain(chain, false, |deadline| {
+                let deadline = if is_urgent { deadline.accepting_one_copy() } else { deadline };
+                self.chunks.fence(chain, inode, epoch, deadline).map(drop)
+            })
+        };
+        let was_urgent = is_urgent();
+        attempt(was_urgent)
+            .or_else(|error| if is_urgent() && !was_urgent { attempt(true) } else { Err(error) })
     }
 
     fn copy(&self, chain: ChainId, frozen: ChunkId, length: u32) -> Result<Layout, JobError> {
         let (index, mut bytes) = (frozen.index, Buffer::new(length as usize));
         let outcome = self.on_chain(chain, false, |deadline| {
-            let piece = Piece { is_for_move: true, ..Piece::new(chain, frozen, 0, &mut bytes) };
-            self.chunks.read(&mut [piece], deadline)
+            self.chunks.read(&mut [Piece::new(chain, frozen, 0, &mut bytes)], deadline)
         });
         let stored_bytes = match outcome.as_deref() {
             Ok(&[Outcome::Filled { bytes, .. }]) => bytes,
-            Ok(_) if frozen.generation >= self.job.frozen_below => return Err(JobError::Stalled),
             // A lost chunk must go on reading as lost, and must not keep writers from the rest of the file.
             Ok(_) | Err(Error::Abandoned(_)) => {
                 return Ok(Layout::from_iter([Run::single(
@@ -297,11 +227,9 @@ impl Worker<'_> {
             tracing::error!(inode = %self.job.inode, index, "refusing to patch a chunk of a snapshot");
             return Err(Error::Refused { chain: place.chain, refusal: Refusal::Invalid });
         }
-        let (chunk, began) = (place.chunk(self.job.inode, index), clock::now());
+        let chunk = place.chunk(self.job.inode, index);
         let may_move = matches!(operation, Operation::Patch { create: true, .. });
-        // The next repair can do without this chain's other copies.
-        let can_do_without = || self.should_leave(place.chain) || self.accepts_one_copy(place.chain, began);
-        self.on_chain_unless(place.chain, may_move, &can_do_without, |deadline| {
+        self.on_chain(place.chain, may_move, |deadline| {
             let deadline = deadline.within_file(FilePart::before_append(self.job.dense_size, index));
             self.chunks.write(place.chain, chunk, self.job.epoch, operation, payload, deadline).map(drop)
         })
@@ -309,22 +237,9 @@ impl Worker<'_> {
 
     /// Makes a call to a chain, with a deadline that lets the chain be slow.
     fn on_chain<T>(&self, chain: ChainId, may_move: bool, call: impl FnOnce(Deadline<'_>) -> T) -> T {
-        self.on_chain_unless(chain, may_move, &|| false, call)
-    }
-
-    fn on_chain_unless<T>(
-        &self,
-        chain: ChainId,
-        may_move: bool,
-        is_unwanted: &dyn Fn() -> bool,
-        call: impl FnOnce(Deadline<'_>) -> T,
-    ) -> T {
-        let began = clock::now();
-        let gives_up = || {
-            (self.cancelled)()
-                || is_unwanted()
-                || clock::since(began) >= JOB_TIMEOUT && self.should_give_up(chain, may_move)
-        };
+        let began = Instant::now();
+        let gives_up =
+            || (self.cancelled)() || began.elapsed() >= JOB_TIMEOUT && self.should_give_up(chain, may_move);
         call(Deadline::within(SLOW_CHAIN_TIMEOUT).unless(&gives_up).judged_by(self.arbiter))
     }
 

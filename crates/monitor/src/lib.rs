@@ -21,7 +21,7 @@ use std::path::PathBuf;
 use catena_wire::Credentials;
 pub use encoder::{Encoder, Labels};
 pub use histogram::{Histogram, Timer};
-pub use names::{HotFile, IncompleteFiles, Names};
+pub use names::{HotFile, Names};
 
 use crate::http::Document;
 

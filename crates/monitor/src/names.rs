@@ -1,4 +1,4 @@
-//! Finds the paths of the hot files and the incomplete files in the manager's status.
+//! Finds the paths of the hot files in the manager's status.
 //!
 //! Storage servers know only inodes, and a file does not record its names, so meta has to search for them. That is done
 //! only while someone is viewing the status, and the results are cached.
@@ -26,22 +26,6 @@ pub struct HotFile {
     pub is_deleted: bool,
     pub read_bytes: u64,
     pub written_bytes: u64,
-}
-
-/// The files that lack writes which a host has lost, and so cannot be renamed or linked.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct IncompleteFiles {
-    pub count: u64,
-    /// Those of each volume's newest few.
-    pub paths: Vec<String>,
-}
-
-fn newest_incomplete(status: &Status) -> impl Iterator<Item = InodeId> {
-    status
-        .metas
-        .iter()
-        .filter_map(|meta| meta.usage)
-        .flat_map(|usage| usage.newest_incomplete.into_iter().take(usage.incomplete_files as usize))
 }
 
 /// The result of the latest search for one inode.
@@ -75,18 +59,6 @@ impl Names {
         files.collect()
     }
 
-    pub fn incomplete_files(&self, status: &Status) -> IncompleteFiles {
-        let known = self.known.lock();
-        IncompleteFiles {
-            count: status
-                .metas
-                .iter()
-                .filter_map(|meta| Some(meta.usage?.incomplete_files))
-                .fold(0, u64::saturating_add),
-            paths: newest_incomplete(status).filter_map(|inode| known.get(&inode)?.path.clone()).collect(),
-        }
-    }
-
     /// Looks up the paths that are not cached, for at most `limit`.
     pub async fn learn(&self, status: &Status, limit: Duration) {
         let (deadline, mut wanted) = (Instant::now() + limit, BTreeMap::<_, BTreeSet<_>>::new());
@@ -94,9 +66,8 @@ impl Names {
             let mut known = self.known.lock();
             known.retain(|_, found| found.at.elapsed() < 3 * CACHE_LIFETIME);
             let is_fresh = |inode| known.get(&inode).is_some_and(|found| found.at.elapsed() < CACHE_LIFETIME);
-            let inodes = status.file_traffic.iter().map(|file| file.inode).chain(newest_incomplete(status));
-            for inode in inodes.filter(|&inode| !is_fresh(inode)) {
-                wanted.entry(VolumeId::of(inode)).or_default().insert(inode);
+            for file in status.file_traffic.iter().filter(|file| !is_fresh(file.inode)) {
+                wanted.entry(VolumeId::of(file.inode)).or_default().insert(file.inode);
             }
         }
         for (volume, inodes) in wanted {

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_client::{Handle, Interrupt, PageLease};
+use catena_client::{Handle, Interrupt};
 use parking_lot::Mutex;
 
 use crate::fuse::abi::{InHeader, opcode};
@@ -44,8 +44,6 @@ struct Entry {
     may_yield: Option<ReadBudget>,
     /// If the call fails, it is not answered, but served again after this attempt at a handover.
     suspended_by: Option<u64>,
-    /// Its caller is known to have had a signal, or has been looked at for one.
-    is_examined: bool,
 }
 
 /// The [budgets](crate::memory) whose reads can be asked to yield.
@@ -73,12 +71,8 @@ pub struct Call<'calls> {
     pub forcing: Option<Arc<()>>,
     /// It is in the [queue](crate::split::queue) of requests that may be parts of a split call.
     pub may_be_part: bool,
-    /// A drop of the pages waits briefly until their reply has left.
-    pub page_lease: Option<PageLease>,
     /// It is an `fsync` of this handle.
     pub synced: Option<Handle>,
-    /// A read's bytes need no further copy if they are put here. They must not be used after the reply.
-    pub reply_room: Option<&'static mut [u8]>,
 }
 
 impl Calls {
@@ -98,7 +92,6 @@ impl Calls {
             ends_at_any_signal: header.opcode == opcode::SETLKW,
             may_yield: None,
             suspended_by,
-            is_examined: false,
         };
         table.entries.insert(header.unique, entry);
         Some(Call {
@@ -108,16 +101,13 @@ impl Calls {
             must_not_wait: suspended_by.is_some(),
             forcing: None,
             may_be_part: false,
-            page_lease: None,
             synced: None,
-            reply_room: None,
         })
     }
 
-    /// Follows a request whose caller has a signal until it ends or its caller is killed: the kernel reports only
+    /// Follows a request whose caller has a signal until it ends or is cancelled: the kernel reports only
     /// the first signal, and a later one may be fatal. Returns whether there was such a request.
     pub fn watch_signalled(&self, unique: u64) -> bool {
-        self.table.lock().entries.entry(unique).and_modify(|entry| entry.is_examined = true);
         let mut pause = MIN_POLL_INTERVAL;
         loop {
             std::thread::sleep(pause);
@@ -125,23 +115,12 @@ impl Calls {
             let Some((header, ends_at_any_signal)) = found else {
                 return pause > MIN_POLL_INTERVAL;
             };
-            let is_dying = caller::is_dying(header.pid);
-            if ends_at_any_signal || is_dying {
+            if ends_at_any_signal || caller::is_dying(header.pid) {
                 self.table.lock().entries.entry(unique).and_modify(Entry::cancel);
-            }
-            if is_dying {
-                self.table.lock().entries.get(&unique).inspect(|entry| entry.interrupt.kill());
                 return true;
             }
             pause = MAX_POLL_INTERVAL.min(pause * 2);
         }
-    }
-
-    /// Returns each request once, after it has reached `age` with no signal reported.
-    pub fn take_unexamined(&self, age: Duration) -> Vec<InHeader> {
-        let mut table = self.table.lock();
-        let old = table.entries.values_mut().filter(|entry| entry.began.elapsed() >= age);
-        old.filter_map(|it| (!std::mem::replace(&mut it.is_examined, true)).then_some(it.header)).collect()
     }
 
     /// How many requests applications are waiting for, and how long the oldest has taken.
@@ -268,16 +247,7 @@ mod tests {
         let calls = Calls::default();
         assert!(!calls.watch_signalled(2));
         let call = calls.begin(header(opcode::SETLKW)).unwrap();
-        std::thread::scope(|scope| {
-            scope.spawn(|| assert!(calls.watch_signalled(2)));
-            let deadline = Instant::now() + Duration::from_secs(60);
-            while !call.interrupt.is_raised() && Instant::now() < deadline {
-                std::thread::sleep(MIN_POLL_INTERVAL);
-            }
-            let interrupt = call.interrupt.clone();
-            drop(call);
-            assert!(interrupt.is_raised());
-        });
+        assert!(calls.watch_signalled(2) && call.interrupt.is_raised());
     }
 
     #[test]

@@ -43,15 +43,8 @@ pub struct Kernel {
 
 impl Kernel {
     pub fn new(client: Client) -> std::io::Result<Self> {
-        let adapter = Adapter::new(
-            client,
-            Arc::new(Device::null()?),
-            crate::fuse::MappedNodes::create()?,
-            None,
-            1 << 20,
-            &Default::default(),
-        )
-        .map_err(std::io::Error::other)?;
+        let adapter = Adapter::new(client, Arc::new(Device::null()?), None, 1 << 20, &Default::default())
+            .map_err(std::io::Error::other)?;
         Ok(Self { adapter, memory: Memory::new((MIN_MIB as usize) << 20, 0), calls: Calls::default() })
     }
 

@@ -13,7 +13,6 @@
 //! caching is the client's, under leases. What users may rely on is in `docs/semantics.md`.
 
 mod adapter;
-mod bypass;
 mod calls;
 mod fuse;
 #[cfg(fuzzing)]
@@ -34,10 +33,8 @@ mod workers;
 
 use std::path::PathBuf;
 
-pub use crate::fuse::ring::check_io_uring;
 pub use crate::fuse::{FILE_SYSTEM_TYPES, SharedMappings, check_device, wanted_pages};
 pub use crate::privileges::check_privileges;
-pub use crate::supervisor::guard::guard_mounts_on;
 use crate::supervisor::guard::{self, GUARD_VARIABLE};
 use crate::supervisor::protocol::{Channel, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
 use crate::supervisor::succession::STAGE_VARIABLE;
@@ -66,15 +63,6 @@ pub struct Config {
     #[arg(long, env = "CATENA_SYNCFS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub syncfs: Option<bool>,
-    /// Receive requests over io_uring, on their callers' cores, where the kernel allows that. Such a mount cannot be
-    /// remounted with a release that lacks this option [default: false]
-    // Made reads of 100 kB about a tenth faster on four busy cores, and the mixed training job no faster. Off because a
-    // crash of the serving process can then fail a write with `EINTR` or `EAGAIN`, and makes each file that is mapped and
-    // open for writing report dropped writes. Turn it on for a host that mostly reads in small calls. See
-    // journal/io-uring.md.
-    #[arg(long, env = "CATENA_IO_URING", value_name = "BOOL")]
-    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    pub io_uring: Option<bool>,
     /// Buffer writes even if `syncfs` and `sync` do not reach the mount. Those calls then succeed and save nothing
     // Spares each write on such a mount the wait for the drives and for meta. Off because a host that dies after `sync`
     // would lose writes that the call had confirmed. Turn it on if the host's programs rely only on `fsync` and

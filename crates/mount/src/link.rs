@@ -75,32 +75,31 @@ impl Link {
     }
 
     pub fn report(&self, report: Report) -> Result<()> {
-        self.report_with(report, &[])
+        self.report_with(report, None)
     }
 
-    pub fn report_with(&self, report: Report, descriptors: &[BorrowedFd]) -> Result<()> {
-        self.supervisor.send(&report, descriptors).context("cannot reach the supervisor")
+    pub fn report_with(&self, report: Report, descriptor: Option<BorrowedFd>) -> Result<()> {
+        self.supervisor.send(&report, descriptor).context("cannot reach the supervisor")
     }
 
-    /// Returns the recovery table's file, and that of the predecessor's lists of nodes.
-    pub fn await_table(&self) -> Result<(OwnedFd, Option<OwnedFd>)> {
+    /// Returns the recovery table's file.
+    pub fn await_table(&self) -> Result<OwnedFd> {
         let Event::Ordered(Order::Resume { oom_score_adjustment }, descriptors) = self.events.recv()? else {
             bail!("the supervisor has not sent the recovery table");
         };
         if let Some(adjustment) = oom_score_adjustment {
             let _ = std::fs::write(OOM_SCORE_FILE, adjustment.to_string());
         }
-        let mut descriptors = descriptors.into_iter();
-        Ok((descriptors.next().context("the recovery table is missing")?, descriptors.next()))
+        descriptors.into_iter().next().context("the recovery table is missing")
     }
 }
 
 impl Supervisor {
     /// If the supervisor has died, its replacement gets the report.
-    fn send(&self, report: &Report, descriptors: &[BorrowedFd]) -> std::io::Result<()> {
+    fn send(&self, report: &Report, descriptor: Option<BorrowedFd>) -> std::io::Result<()> {
         let mut on_death = self.on_death.lock();
         loop {
-            match self.channel.send(report, descriptors) {
+            match self.channel.send(report, descriptor.as_slice()) {
                 Err(_) if matches!(*on_death, OnDeath::Replace(_)) => {
                     self.was_replaced.wait_for(&mut on_death, RESTART_PAUSE);
                 }
@@ -154,7 +153,7 @@ fn forward_signals(supervisor: Arc<Supervisor>) -> std::io::Result<()> {
         let mut signals = signals.forever();
         signals.next();
         supervisor.was_asked_to_stop.store(true, SeqCst);
-        let _ = supervisor.send(&Report::StopRequested {}, &[]);
+        let _ = supervisor.send(&Report::StopRequested {}, None);
         if let Some(signal) = signals.next() {
             exit_at_once(signal);
         }

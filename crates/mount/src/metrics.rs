@@ -8,7 +8,6 @@ use catena_client::Client;
 use catena_monitor::{Encoder, Histogram};
 use rustix::io::Errno;
 
-use crate::bypass::mappings::SERVED_BYTES;
 use crate::calls::Calls;
 use crate::fuse::abi::opcode::*;
 
@@ -65,7 +64,6 @@ pub fn measure(calls: &Calls, client: &Client, encoder: &mut Encoder) {
     encoder.gauge("catena_mount_cached_bytes", &[], health.cached_bytes, "File data that has been read and kept.");
     encoder.gauge("catena_mount_read_ahead_bytes", &[], health.read_ahead_bytes, "Fetched ahead, and not yet read.");
     for (name, count, help) in [
-        ("catena_mount_served_mapping_bytes_total", SERVED_BYTES.load(Relaxed), "Put into mappings without FUSE, under catena run."),
         ("catena_mount_read_bytes_total", counters.read_bytes, "Read from the chains."),
         ("catena_mount_written_bytes_total", counters.written_bytes, "Written to the chains."),
         ("catena_mount_chunk_reads_total", counters.reads, "Pieces of chunks read."),

@@ -15,15 +15,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{Client, Interrupt};
 use catena_monitor::Identity;
 use catena_recovery::RecoveryTable;
-use catena_types::{Buffer, Moment, default_host_cache_mib};
+use catena_types::{Buffer, Moment};
 use catena_wire::Credentials;
 use parking_lot::RwLockWriteGuard;
 
 use crate::adapter::Adapter;
-use crate::bypass::mappings::Mappings;
 use crate::calls::Calls;
 use crate::fuse::own_mount::OwnMount;
-use crate::fuse::ring::Entry;
 use crate::fuse::{Device, MappedNodes, own_calls, reply_memory, slots};
 use crate::kernel::nodes::ROOT_NODE;
 use crate::link::Link;
@@ -70,17 +68,12 @@ pub fn run(config: Config, settings: String, role: &str) -> Result<()> {
         check_credentials_are_elsewhere(&config)?;
     }
     let server = Server::start(config, settings, role, &link)?;
-    let adapter = &server.workers.adapter;
-    let arenas = adapter.mappings.iter().map(|it| it.arenas.as_fd());
-    link.report_with(Report::Serving {}, &Vec::from_iter(arenas.chain([adapter.mapped.as_fd()])))?;
+    link.report_with(Report::Serving {}, Some(server.workers.adapter.mapped.as_fd()))?;
     loop {
         match link.events.recv()? {
             Event::Ordered(Order::HandOver {}, _) => match server.hand_over() {
                 Ok(()) => return link.report(Report::HandedOver {}),
-                Err(error) => {
-                    server.workers.adapter.sizes.is_handing_over.store(false, Relaxed);
-                    link.report(Report::StillServing { reason: format!("{error:#}") })?
-                }
+                Err(error) => link.report(Report::StillServing { reason: format!("{error:#}") })?,
             },
             Event::Ordered(Order::Stop {}, _) => return server.stop(&link),
             Event::Ordered(order, _) => bail!("the supervisor has sent {order:?} out of turn"),
@@ -142,16 +135,10 @@ impl Server {
             settings: settings.clone(),
             proc_id: proc_id(),
             answers_syncfs: true,
-            serves_rings: true,
-            wants_rings: config.io_uring == Some(true) && check_privileges().is_ok(),
-            reuses_node_lists: true,
         };
-        link.report_with(report, metrics_socket.as_ref().map(AsFd::as_fd).as_slice())?;
+        link.report_with(report, metrics_socket.as_ref().map(AsFd::as_fd))?;
 
-        let (table_file, lists_file) = link.await_table()?;
-        if role != FIRST {
-            std::thread::sleep(catena_bypass::MAX_LOAN);
-        }
+        let table_file = link.await_table()?;
         let table = RecoveryTable::open(table_file.try_clone()?).context("cannot open the recovery table")?;
         let client = prepared.resume(table.clone()).context("cannot reach the cluster")?;
         let root = root::find(&client, &config.subdir, &table)?;
@@ -161,9 +148,7 @@ impl Server {
         measured.get_or_init(|| client.clone());
         link.report(Report::Resumed {})?;
 
-        let Event::Ordered(Order::Serve { negotiated, mount, empties_arenas }, descriptors) =
-            link.events.recv()?
-        else {
+        let Event::Ordered(Order::Serve { negotiated, mount }, descriptors) = link.events.recv()? else {
             bail!("the supervisor has not sent /dev/fuse");
         };
         let lacks_syncfs =
@@ -187,24 +172,13 @@ impl Server {
         let read_ahead = read_ahead_file.as_ref().map(OwnedFd::try_clone).transpose()?.map(Into::into);
         let slots = slots::open(&slots_file).context("cannot map the request slots")?;
         let device = Arc::new(Device::inherit(device_file.try_clone()?, negotiated));
-        if device.has_rings() {
-            Entry::map_all(&slots_file).context("cannot map the memory for io_uring")?;
-            Entry::take_over_all(zero_copy_bytes);
-        }
         let copy_bytes = (config.mapping_copies_mib as usize) << 20;
-        let mapped = lists_file.map_or_else(MappedNodes::create, MappedNodes::reuse)?;
-        let mut adapter =
-            Adapter::new(client.clone(), device.clone(), mapped, read_ahead, copy_bytes, &table)?;
+        let mut adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
         adapter.is_read_only = options.read_only;
         if !buffers_writes {
             adapter.stop_buffering();
         }
         adapter.set_root(root);
-        if role == RESTART && device.has_rings() {
-            adapter.doubt_write_backs();
-        }
-        let cache_mib = config.client.cache_mib.unwrap_or_else(|| default_host_cache_mib() as usize);
-        adapter.mappings = Mappings::new(client.clone(), cache_mib).ok().filter(|_| empties_arenas);
         let makes_own_calls = check_privileges().is_ok();
         if let Some(mount) = mount.as_ref().filter(|_| makes_own_calls) {
             let (mount_point, number) = (OsStr::from_bytes(&mount.path).into(), mount.device_number);
@@ -220,7 +194,6 @@ impl Server {
                 device: device_file,
                 slots: slots_file,
                 mapped_nodes: Some(adapter.mapped.as_fd().try_clone_to_owned()?),
-                arenas: adapter.mappings.as_ref().map(|it| it.arenas.0.try_clone()).transpose()?,
                 read_ahead: read_ahead_file,
                 metrics_socket,
             };
@@ -240,8 +213,6 @@ impl Server {
     fn hand_over(&self) -> Result<()> {
         let began = Instant::now();
         with_timeout(FLUSH_TIMEOUT, || self.client.drop_open_pages()).context("cannot drop mapped pages")?;
-        // A size that cannot be lowered now, because a writer is silent, stays in the recovery table as it is.
-        let _ = with_timeout(LAST_FLUSH_TIMEOUT, || Ok(self.workers.adapter.sizes.prepare_hand_over()));
         let _small_backlog = with_timeout(FLUSH_TIMEOUT, || self.client.flush_for_handover())
             .context("cannot make buffered writes durable")?;
         self.workers.adapter.prepare_hand_over();

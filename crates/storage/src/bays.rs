@@ -34,7 +34,6 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The manager refuses a server that reports more than 256 targets, open and closed together.
 const MAX_BAYS: usize = 255;
-const NOT_YET_OPEN: &str = "the drive has not answered yet";
 
 /// All of one server's drives.
 pub struct Bays {
@@ -108,7 +107,7 @@ impl From<Error> for NotOpened {
 
 impl Bay {
     fn new(directory: PathBuf, number: u16) -> Self {
-        let content = Content::Opening { problem: NOT_YET_OPEN.into(), damage: None };
+        let content = Content::Opening { problem: "the drive has not answered yet".into(), damage: None };
         Self { directory, number, content, backoff: Duration::ZERO }
     }
 
@@ -133,15 +132,7 @@ impl Bay {
             Some(Damage::AtOpening { target, newest }) => (target, newest),
             _ => (None, None),
         };
-        let is_opening = self.problem().is_some_and(|problem| problem == NOT_YET_OPEN);
-        BayInfo {
-            number: self.number,
-            directory,
-            problem: self.problem().cloned(),
-            damaged,
-            newest,
-            is_opening,
-        }
+        BayInfo { number: self.number, directory, problem: self.problem().cloned(), damaged, newest }
     }
 
     fn leave_empty(&mut self, NotOpened { problem, damage }: NotOpened) {

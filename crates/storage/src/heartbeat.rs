@@ -206,7 +206,7 @@ impl<'a> HeartbeatState<'a> {
 fn apply(server: &Server, targets: &[(u16, Arc<Target>)], grant: &Grant, asked: Moment) {
     server.overfull_volumes.lock().clone_from(&grant.overfull_volumes);
     for (_, target) in targets {
-        target.apply(grant, asked);
+        target.apply(grant, asked + grant.lease);
         target.positions.note_grant(asked);
     }
     *server.lease_until.lock() = asked + grant.lease;

@@ -19,7 +19,6 @@ mod congestion;
 mod heartbeat;
 mod link_permits;
 mod metrics;
-mod promises;
 mod replica;
 mod requests;
 mod retransmissions;
@@ -35,7 +34,7 @@ pub use catena_chunks::FORMAT as DRIVE_FORMAT;
 use catena_monitor::Identity;
 use catena_types::default_cache_mib;
 use catena_wire::{Credentials, Endpoint, Listener, spawn_at_default_priority};
-pub use replica::peer_data::{PeerAck, PeerBytes, PeerData};
+pub use replica::peer_data::{PeerAck, PeerData};
 pub use replica::peers::ChainService;
 
 use crate::server::Server;
@@ -66,8 +65,7 @@ pub struct Config {
     #[arg(long, value_delimiter = ',', value_name = "IP,...")]
     pub extra_ips: Vec<IpAddr>,
     /// Every manager's address
-    #[arg(long, value_delimiter = ',', required = true, value_name = "HOST:PORT,...")]
-    #[arg(value_parser = catena_wire::parse_address)]
+    #[arg(long, value_delimiter = ',', required = true, value_name = "IP:PORT,...")]
     pub managers: Vec<SocketAddr>,
     /// The server credentials, from `catena credentials create`
     #[arg(long, value_name = "FILE")]
@@ -188,7 +186,5 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         move || server.recover_drives()
     });
     catena_wire::raise_priority();
-    let asking = server.clone();
-    std::thread::Builder::new().name("promises".into()).spawn(move || promises::run(&asking))?;
     heartbeat::run(&server)
 }

@@ -17,6 +17,8 @@ use crate::congestion::Congestion;
 use crate::replica::peer_data::Origin;
 
 const MIN_LARGE_BYTES: usize = 1 << 20;
+/// For so long after a batch of appends has passed, large writes go one at a time.
+const BATCH_REMEMBERED_FOR: Duration = Duration::from_secs(5);
 /// While large writes take less than this, a batch of appends beside them is quick too.
 const QUICK_TRANSFER: Duration = Duration::from_millis(100);
 /// After this, the next write no longer waits for one whose peer is slow or has stalled.
@@ -30,6 +32,7 @@ pub struct LinkPermits {
     max_at_once: usize,
     /// When each permit that is still held was taken. The next write holds the lock while it waits.
     current: FairMutex<Vec<Weak<Instant>>>,
+    last_batch: Mutex<Option<Instant>>,
     /// A moving average of how long permits are held.
     average_hold: Mutex<Duration>,
 }
@@ -48,7 +51,7 @@ pub fn needs_permit(bytes: usize, origin: Origin, congestion: &Congestion) -> bo
 impl LinkPermits {
     pub fn new(max_at_once: usize) -> Self {
         let average_hold = Mutex::new(2 * QUICK_TRANSFER);
-        Self { max_at_once, current: FairMutex::default(), average_hold }
+        Self { max_at_once, current: FairMutex::default(), last_batch: Mutex::default(), average_hold }
     }
 
     /// Waits for a permit, but only while it `is_needed`.
@@ -66,15 +69,16 @@ impl LinkPermits {
         Some(LinkPermit { permits: self, began })
     }
 
-    /// For a write that must not wait. It counts as a permit's holder until the result is dropped.
-    pub fn try_join(&self) -> Option<Arc<Instant>> {
-        let (mut current, began) = (self.current.try_lock()?, Arc::new(Instant::now()));
-        self.has_room(&mut current).then_some(began).inspect(|began| current.push(Arc::downgrade(began)))
+    /// Records that a batch of appends is passing through this server.
+    pub fn record_batch(&self) {
+        *self.last_batch.lock() = Some(Instant::now());
     }
 
     fn has_room(&self, current: &mut Vec<Weak<Instant>>) -> bool {
         current.retain(|began| began.upgrade().is_some_and(|began| began.elapsed() < MAX_PERMIT_TIME));
-        current.len() < self.max_at_once || *self.average_hold.lock() < QUICK_TRANSFER
+        let carries_appends = self.last_batch.lock().is_some_and(|at| at.elapsed() < BATCH_REMEMBERED_FOR);
+        let max_writes = if carries_appends { 1 } else { self.max_at_once };
+        current.len() < max_writes || *self.average_hold.lock() < QUICK_TRANSFER
     }
 }
 
@@ -105,14 +109,15 @@ mod tests {
 
     #[test]
     fn a_write_waits_for_another_unless_that_has_stalled_or_transfers_are_quick() {
-        let permits = LinkPermits::new(1);
+        let permits = LinkPermits::new(4);
         // The permit is needed only at the first check, so `take` returns `None` if it would have to wait.
         let try_take = || {
             let is_needed = Cell::new(true);
             permits.take(|| is_needed.replace(false))
         };
+        permits.record_batch();
         let stalled = try_take().unwrap();
-        assert!(try_take().is_none() && permits.try_join().is_none());
+        assert!(try_take().is_none());
         let _next = permits.take(|| true).unwrap();
         assert!(stalled.began.elapsed() >= MAX_PERMIT_TIME);
         *permits.average_hold.lock() = QUICK_TRANSFER / 2;

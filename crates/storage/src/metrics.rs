@@ -40,7 +40,7 @@ impl Metrics {
 pub fn measure(server: &Server, encoder: &mut Encoder) {
     let Metrics { writes, heartbeats, refusals } = &server.metrics;
     encoder.gauge("catena_storage_info", &[("server", &server.config.name)], true, "The server's name in the cluster.");
-    encoder.gauge("catena_storage_lease_left_seconds", &[], server.lease_left(), "Time left on the manager's lease. At zero a replica serves only on its peers' promises.");
+    encoder.gauge("catena_storage_lease_left_seconds", &[], server.lease_left(), "Time left on the server's lease. At zero the server serves nothing.");
     encoder.gauge("catena_storage_readers", &[], server.readers.load(Relaxed), "Readers that bytes are being sent to.");
     encoder.histogram("catena_storage_write_seconds", &[], writes, "Clients' writes, until the whole chain has them.");
     encoder.histogram("catena_storage_heartbeat_seconds", &[], heartbeats, "From asking for the lease to getting it.");

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use catena_types::Moment;
-use catena_wire::task;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Mutex, watch};
 
 use crate::election::{LeaderLease, MAX_STUCK, RENEWAL_INTERVAL, SILENCE};
-use crate::{Backend, Batch, embedded, etcd, simulated};
+use crate::{Backend, Batch, embedded, etcd};
 
 /// The term is over, for good. Forget all that was loaded under it, and campaign again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,7 +45,7 @@ impl Progress {
     }
 }
 
-pub(crate) type Committer = Backend<etcd::Committer, embedded::Committer, simulated::Committer>;
+pub(crate) type Committer = Backend<etcd::Committer, embedded::Committer>;
 
 /// This process's leadership for one term. It is renewed by a thread of its own until the last clone is dropped.
 ///
@@ -132,7 +132,7 @@ impl Leader {
     pub async fn renew_while_working(&self, step: impl Fn()) -> Infallible {
         loop {
             self.record_progress();
-            task::sleep(RENEWAL_INTERVAL).await;
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
             step();
         }
     }
@@ -172,11 +172,10 @@ impl Leader {
         let mut committer = self.committer.clone().lock_owned().await;
         self.admit(&batch)?;
         let state_sender = self.state_sender.clone();
-        let commit = task::spawn_beside(async move {
+        let commit = tokio::spawn(async move {
             let outcome = match &mut *committer {
                 Backend::Etcd(committer) => committer.commit(&batch).await,
                 Backend::Embedded(committer) => committer.commit(batch).await,
-                Backend::Simulated(committer) => committer.commit(batch).await,
             };
             if outcome.is_err() {
                 state_sender.send_replace(LeaderState::Deposed);
@@ -188,13 +187,12 @@ impl Leader {
 
     /// As [`Self::commit`], for a plain thread. It does the work itself, which saves three switches between threads for
     /// each commit.
-    pub fn commit_blocking(&self, batch: Batch) -> Result<(), Deposed> {
-        let mut committer = task::block_on(self.committer.lock());
+    pub fn commit_blocking(&self, batch: Batch, runtime: &Handle) -> Result<(), Deposed> {
+        let mut committer = self.committer.blocking_lock();
         self.admit(&batch)?;
         let outcome = match &mut *committer {
-            Backend::Etcd(committer) => task::block_on(committer.commit(&batch)),
+            Backend::Etcd(committer) => runtime.block_on(committer.commit(&batch)),
             Backend::Embedded(committer) => committer.commit_blocking(batch),
-            Backend::Simulated(committer) => task::block_on(committer.commit(batch)),
         };
         outcome.inspect_err(|_| _ = self.state_sender.send_replace(LeaderState::Deposed))
     }
@@ -211,7 +209,6 @@ impl Leader {
         match &mut *self.committer.lock().await {
             Backend::Etcd(committer) => committer.resign().await,
             Backend::Embedded(committer) => committer.resign(),
-            Backend::Simulated(committer) => committer.resign().await,
         }
     }
 }

@@ -31,7 +31,6 @@ pub mod handover;
 mod journal;
 mod leader;
 mod location;
-pub mod simulated;
 #[cfg(test)]
 mod tests;
 
@@ -59,13 +58,12 @@ pub type Entry = (Vec<u8>, Vec<u8>);
 
 /// A handle on an etcd cluster or an embedded database. Clones share it.
 #[derive(Clone)]
-pub struct Store(Backend<Arc<etcd::Cluster>, Arc<embedded::Directory>, Infallible>);
+pub struct Store(Backend<Arc<etcd::Cluster>, Arc<embedded::Directory>>);
 
 #[derive(Clone)]
-enum Backend<Etcd, Embedded, Simulated> {
+enum Backend<Etcd, Embedded> {
     Etcd(Etcd),
     Embedded(Embedded),
-    Simulated(Simulated),
 }
 
 impl Store {
@@ -85,7 +83,6 @@ impl Store {
         Role(match &self.0 {
             Backend::Etcd(cluster) => Backend::Etcd(Arc::new(etcd::Role::new(cluster, name))),
             Backend::Embedded(directory) => Backend::Embedded(directory.role(name)),
-            Backend::Simulated(never) => match *never {},
         })
     }
 }
@@ -93,21 +90,16 @@ impl Store {
 /// One service that elects a leader, such as the manager or a volume's meta, and the keys that belong to it. Reads see
 /// every batch committed before they began.
 #[derive(Clone)]
-pub struct Role(Backend<Arc<etcd::Role>, embedded::Role, simulated::Role>);
+pub struct Role(Backend<Arc<etcd::Role>, embedded::Role>);
 
 impl Role {
-    /// A role in a simulator's store.
-    pub fn simulated(role: &'static dyn simulated::SimulatedRole) -> Self {
-        Self(Backend::Simulated(role))
-    }
-
     /// Call this before the first campaign. After all of etcd has restarted, it waits until every member has returned,
     /// and fails if one has writes that the others have lost. Once it has succeeded, it returns at once. It also starts
     /// to watch etcd's alarms.
     pub async fn check_members(&self) -> anyhow::Result<()> {
         match &self.0 {
             Backend::Etcd(role) => role.check_members().await,
-            Backend::Embedded(_) | Backend::Simulated(_) => Ok(()),
+            Backend::Embedded(_) => Ok(()),
         }
     }
 
@@ -129,7 +121,7 @@ impl Role {
     pub async fn check_for_loss<E>(&self, check: impl Future<Output = Result<(), E>>) -> Result<(), E> {
         match &self.0 {
             Backend::Etcd(role) => role.check_for_loss(check).await,
-            Backend::Embedded(_) | Backend::Simulated(_) => check.await,
+            Backend::Embedded(_) => check.await,
         }
     }
 
@@ -144,7 +136,6 @@ impl Role {
         match &self.0 {
             Backend::Etcd(role) => role.campaign(address, min_term, check).await,
             Backend::Embedded(role) => Ok(role.campaign(min_term).await),
-            Backend::Simulated(role) => Ok(simulated::campaign(*role, min_term).await),
         }
     }
 
@@ -173,7 +164,7 @@ impl Role {
         match &self.0 {
             Backend::Etcd(role) => role.check_ins.lock().hear(peer.address, kind, check_in, Moment::now()),
             // There is no standby to hand over to.
-            Backend::Embedded(_) | Backend::Simulated(_) => {
+            Backend::Embedded(_) => {
                 CheckInAck { candidate: CandidateId(0), interval: handover::MAX_INTERVAL }
             }
         }
@@ -183,7 +174,7 @@ impl Role {
     pub fn leader_address(&self) -> Option<String> {
         match &self.0 {
             Backend::Etcd(role) => role.leader_address(),
-            Backend::Embedded(_) | Backend::Simulated(_) => None,
+            Backend::Embedded(_) => None,
         }
     }
 
@@ -220,19 +211,14 @@ impl Role {
     }
 
     pub async fn first_key(&self, range: Range<Vec<u8>>) -> Option<Vec<u8>> {
-        self.first_entry(range).await.map(|(key, _)| key)
-    }
-
-    pub async fn first_entry(&self, range: Range<Vec<u8>>) -> Option<Entry> {
         loop {
             let mut scan = self.scan(range.clone());
             match &mut scan.0 {
                 Backend::Etcd(scan) => scan.limit_page(1),
                 Backend::Embedded(scan) => scan.limit_page(1),
-                Backend::Simulated(_) => {}
             }
             if let Ok(page) = scan.next_page().await {
-                return page?.into_iter().next();
+                return page?.into_iter().next().map(|(key, _)| key);
             }
         }
     }
@@ -242,7 +228,7 @@ impl Role {
     pub async fn store_bytes(&self) -> Option<u64> {
         match &self.0 {
             Backend::Etcd(role) => role.store_bytes().await,
-            Backend::Embedded(_) | Backend::Simulated(_) => None,
+            Backend::Embedded(_) => None,
         }
     }
 
@@ -250,15 +236,12 @@ impl Role {
         Scan(match &self.0 {
             Backend::Etcd(role) => Backend::Etcd(etcd::Scan::new(role.clone(), &start, end.as_deref())),
             Backend::Embedded(role) => Backend::Embedded(role.scan(start, end)),
-            &Backend::Simulated(role) => {
-                Backend::Simulated(simulated::Scan { role, range: Some((start, end)) })
-            }
         })
     }
 }
 
 /// A read in progress.
-pub struct Scan(Backend<etcd::Scan, embedded::Scan, simulated::Scan>);
+pub struct Scan(Backend<etcd::Scan, embedded::Scan>);
 
 impl Scan {
     /// The next keys, or `None` after the last. A page is never empty.
@@ -266,7 +249,6 @@ impl Scan {
         let page = match &mut self.0 {
             Backend::Etcd(scan) => scan.next_page().await?,
             Backend::Embedded(scan) => scan.next_page().await?,
-            Backend::Simulated(scan) => scan.next_page().await,
         };
         Ok((!page.is_empty()).then_some(page))
     }

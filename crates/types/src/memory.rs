@@ -8,12 +8,8 @@ const CACHE_SHARE: u64 = 4;
 /// What the storage servers on one machine give their caches, unless they are told otherwise: a quarter of the
 /// machine's memory, or of the tightest limit of the control groups that this process is in.
 pub fn default_cache_mib() -> u32 {
-    ((usable_memory_bytes() / CACHE_SHARE) >> 20).try_into().unwrap_or(u32::MAX)
-}
-
-/// The machine's memory, or the tightest limit of the control groups that this process is in.
-pub fn usable_memory_bytes() -> u64 {
-    usable_bytes(&|path| std::fs::read_to_string(path).ok()).unwrap_or(1 << 30)
+    let bytes = usable_bytes(&|path| std::fs::read_to_string(path).ok()).unwrap_or(1 << 30);
+    ((bytes / CACHE_SHARE) >> 20).try_into().unwrap_or(u32::MAX)
 }
 
 /// What a mount gives its cache of file data, unless it is told otherwise: an eighth of that memory, and at most 16

@@ -52,30 +52,8 @@ pub enum Feature {
     /// The manager records rollbacks, and meta when each file was last written, so that bytes which may be old give an
     /// error. An earlier client would read them.
     Doubts,
-    /// Meta stores which drives witness its log, and leaves groups of changes with them. An earlier release would record its
-    /// positions on others.
+    /// Meta stores which drives witness its log. An earlier release would record its positions on others.
     NamedWitnesses,
-    /// A short append writes one unit of its block, and the log leaves out that unit's padding. An earlier release could not
-    /// replay it.
-    ShortAppends,
-    /// Meta sends a drive many deletions, fences or listings in one request. An earlier server would close the lane.
-    RequestsForManyChains,
-    /// A client can give back the reservation of a write to a shared file. An earlier meta would refuse that.
-    UnusedReservations,
-    /// Meta grants tree leases. An earlier meta would not understand a request for one.
-    TreeLeases,
-    /// Meta orders small writes at the end of a shared file, grants append leases, and takes proposals of appends and
-    /// commits from an owner that goes on buffering.
-    /// An earlier release would misplace such writes, or not report their loss.
-    QuickLogs,
-    /// Meta moves the older part of its log from etcd to chains. An earlier release would not look for it there.
-    LogPacks,
-    /// A chunk that is being written moves off a chain that lacks copies, even within its generation. An earlier meta would
-    /// not keep the old chunk for a backup.
-    MovedChunks,
-    /// A chain's members serve on each other's promises while no manager answers, and hosts extend their leases through
-    /// storage servers while no meta server does. An earlier manager or meta server would take silent nodes to have stopped.
-    LeasesThroughOutages,
 }
 
 impl Feature {
@@ -83,15 +61,13 @@ impl Feature {
     pub const fn level(self) -> FormatLevel {
         match self {
             Self::StoredGaps => FormatLevel(2),
-            Self::Xxh3Checks | Self::ShortAppends | Self::UnusedReservations => FormatLevel(5),
-            Self::TreeLeases => FormatLevel(5),
+            Self::Xxh3Checks => FormatLevel(5),
             Self::Snapshots => FormatLevel(3),
             Self::LostRanges | Self::ChunkLimits | Self::ChunksKeptForBackups => FormatLevel(4),
             Self::StoredSyncStates | Self::StoredSilences | Self::Preallocations => FormatLevel(4),
             Self::OwnedDirtyTails => FormatLevel(4),
-            Self::Doubts | Self::LogPacks | Self::MovedChunks => FormatLevel(5),
-            Self::LeasesThroughOutages => FormatLevel(5),
-            Self::NamedWitnesses | Self::RequestsForManyChains | Self::QuickLogs => FormatLevel(5),
+            Self::Doubts => FormatLevel(5),
+            Self::NamedWitnesses => FormatLevel(5),
         }
     }
 }

@@ -14,7 +14,7 @@ macro_rules! bugs {
 
         impl Bug {
     /// Those that a test of the planner or of a volume plants for itself.
-    pub const FOR_MODEL_TESTS: &[Self] = &[Self::SilentChainTakenForStopped, Self::LastPromisesNotAwaited, Self::LoneCopyAcknowledged, Self::WriteOrderedBehindAppend, Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
+    pub const FOR_MODEL_TESTS: &[Self] = &[Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
 
             pub const ALL: &[Self] = &[$(Self::$name,)*];
         }
@@ -58,40 +58,6 @@ bugs! {
     EvictionWithinLease,
     /// A new manager does not wait out the leases that its predecessor granted.
     InheritedLeasesIgnored,
-    /// A member serves on the promise of any one peer.
-    OnePromiseSuffices,
-    /// A replica applies a version without a member that has its promise.
-    PromisedMemberLeftOut,
-    /// A replica that has given a promise lets a drive join that has given none.
-    JoinDespitePromise,
-    /// A replica gives promises at a version that it has left.
-    PromiseAtEarlierVersion,
-    /// A replica takes every clock to run at its own rate, when it keeps a promise.
-    PromiseIgnoresDrift,
-    /// A restarted replica becomes the head while its earlier promises last.
-    RestartEndsPromises,
-    /// A restarted replica takes a version from a peer before the manager has sent one.
-    FirstVersionFromPeer,
-    /// A replica that defers a version uses that version's lease for the one before.
-    GrantCoversEarlierVersion,
-    /// A replica gives promises although the manager renews its lease, and so delays an eviction.
-    PromiseDespiteGrants,
-    /// A referee extends a host's leases although meta has revoked its token.
-    RevokedTokenExtended,
-    /// A referee tells meta that a token's extensions have ended as soon as it is revoked.
-    LastExtensionNotAwaited,
-    /// A member that has just joined tells meta so, although it knows nothing of the latest extensions.
-    NewRefereeBelieved,
-    /// A host whose lease has ended takes an extension from members that may never have heard of its expiry.
-    NewRefereesAfterGap,
-    /// Meta expires a silent host without the word of a referee.
-    ExpiryWithoutReferee,
-    /// A host extends its leases if any one referee agrees.
-    OneRefereeSuffices,
-    /// The operator may replace or abandon a chain whose members are only silent.
-    SilentChainTakenForStopped,
-    /// That order is carried out as soon as one member has stopped.
-    LastPromisesNotAwaited,
     /// A manager times its leases from the present, however late its renewals are.
     LeaseOutrunsRenewals,
     /// A leader keeps its term although its users reach only a standby.
@@ -190,20 +156,6 @@ bugs! {
     CancelledAppendsUnfenced,
     /// Meta takes a writer's report that it has given up on a record for a report that the record is written.
     UnwrittenAppendPublished,
-    /// An append returns beside other writers while its only copies are on the meta leader's machine.
-    LoneCopyAcknowledged,
-    /// Meta tells a shared file's size without recalling its append lease.
-    SizeIgnoresAppendLease,
-    /// Meta takes an append lease from a silent holder, and records no loss.
-    LostAppendLeaseUnreported,
-    /// A write at the end of a shared file returns early behind an append that a new leader may put elsewhere.
-    WriteOrderedBehindAppend,
-    /// A log that has lost appends carries on without failing one.
-    LostAppendsUntold,
-    /// Meta takes an owner that commits a part of its writes to have no others.
-    PartialCommitEndsBuffering,
-    /// A repair accepts a proposed size that the file's last chunk does not reach.
-    ShortExtensionAccepted,
     /// Meta tells a shared file's size, or appends to it, without recalling the range leases that reach past its end.
     SizeIgnoresRangeLeases,
     /// Meta tells a reader that a chunk is a hole, without recalling the range lease on it.
@@ -220,65 +172,6 @@ bugs! {
     RepairTakesReserve,
     /// The status counts a chain that withholds reads as read-only.
     OutageUnderstated,
-    /// An owner tells another host its size without making that durable. See journal/bugs/seen-size-disappears.md.
-    SeenSizeUnsynced,
-    /// A shared write that has failed returns while it may still land.
-    /// See journal/bugs/killed-writers-change-lands-late.md.
-    FailedWriteUnfenced,
-    /// A sync covers only its own host's writes. See journal/bugs/sync-ignores-other-hosts-writes.md.
-    SyncIgnoresOtherHosts,
-    /// A call is sent again after the join that has reported the loss of its lock.
-    /// See journal/bugs/truncate-lands-after-its-lock-was-lost.md.
-    WaitingCallIgnoresLostLock,
-    /// A holder that has lost its lock may still change the file by its path.
-    /// See journal/bugs/call-by-path-ignores-a-lost-lock.md.
-    CallByPathIgnoresLostLock,
-    /// The client forgets an `flock` lock as soon as its holder asks for it again.
-    /// See journal/bugs/repeated-flock-hid-a-lost-lock.md.
-    RepeatedFlockForgotten,
-    /// The parts of one write each raise the size of a shared file.
-    /// See journal/bugs/stat-shows-a-size-inside-a-write.md.
-    SizeInsideWrite,
-    /// Meta forgets a loss at its first report. See journal/bugs/one-sync-hid-a-loss-from-the-others.md.
-    LossReportedOnce,
-    /// Meta refuses a lock without asking whether its holder has closed the file. See journal/bugs/lock-outlives-its-close.md.
-    LockOutlivesClose,
-    /// Meta changes the name or the mode of an inode that a tree lease covers.
-    CoveredNamesUnrecalled,
-    /// A tree lease covers an inode that is being changed.
-    BusyFileCovered,
-    /// Meta sends a page that it encoded before one of its inodes changed.
-    OutdatedPageSent,
-    /// A takeover ends the tree lease, under which files may be open.
-    SuccessorLacksTreeLease,
-    /// A client believes an entry of a page that a recall has overtaken.
-    OvertakenPageTrusted,
-    /// A client believes an old entry once a later page has covered its inode again.
-    OldNameRevived,
-    /// A client goes on using an entry after a reply has said that it is not covered.
-    ReplyLeavesCoverage,
-    /// A client lists a directory from its pages although no poll has renewed that lease.
-    ListingOutlivesPolls,
-    /// A client keeps its pages when it joins again.
-    PagesOutliveJoin,
-    /// A client returns pages while an open file has no other lease.
-    OpenFileUncovered,
-    /// A client hands over before meta has saved that it has no pending appends.
-    HandoverLeavesAppendsUnsettled,
-    /// A pack of the log is recorded although its copies have not been read back.
-    PackNotReadBack,
-    /// A pack's copies go to chains that share drives.
-    PackCopiesShareDrives,
-    /// A new leader's sweep takes the packs of earlier leaders for garbage.
-    InheritedPacksSwept,
-    /// A pack's lost copy is not made again.
-    LostPackCopyIgnored,
-    /// The log is not rewritten when every copy of a pack is lost.
-    LostPackNotRewritten,
-    /// A reader of the log goes on without a pack that it cannot read.
-    UnreadablePackSkipped,
-    /// Meta is not told of an overwrite of a shared file. See journal/bugs/shared-overwrites-leave-the-times-unchanged.md.
-    OverwriteLeavesTimes,
     /// Meta does not record where a file's write epoch ended.
     LastWriteUnrecorded,
     /// A file that is being written during a rollback counts as last written in the write epoch before.
@@ -293,18 +186,6 @@ bugs! {
     OverwriteTakenForAppend,
     /// The bytes that a dense file's chunk has lost are taken for zeros.
     ShortChunkPadded,
-    /// A chunk does not record that a proposed append never came, so a restore takes a later append for it.
-    FailedProposalUnrecorded,
-    /// A drive vouches for writes that may still be in its cache.
-    SettledAtOnce,
-    /// Meta answers for an unproven chain from what it knew of an earlier version.
-    SettledForGood,
-    /// Any file that is written again after a power cut counts as settled.
-    ReopenedFileSettled,
-    /// An owner moves a chunk to a chain from which meta is deleting an earlier copy of it.
-    MovedToChainLeft,
-    /// A file's next writer patches its chunks although the lost writer's fence is on one copy.
-    LoneFenceTrusted,
     /// A chunk that has grown again after a cut still counts as only cut.
     RegrowthUnrecorded,
     /// Meta releases a change without its witnesses once it has waited for a while.
@@ -335,12 +216,6 @@ bugs! {
     SnapshotChunkFreed,
     /// Meta takes no chunk for frozen, so a snapshot's chunks are overwritten in place.
     FrozenChunkPatched,
-    /// A client stops following a file although a call has pinned its size during the inflation.
-    InflationIgnoresPin,
-    /// Meta admits an overwrite while a reader trusts that the file is only appended to.
-    SteadyEndOverwritten,
-    /// A reader trusts that for longer than meta has promised.
-    SteadyEndTrustedForEver,
 }
 
 impl Bug {
@@ -375,34 +250,6 @@ impl Bug {
     pub const FOR_AFTERMATHS: &[Self] =
         &[Self::FullReplicaAwaited, Self::HungHolderAwaited, Self::FormerHolderAbandoned];
 
-    /// Those that `catena-sim` must catch in its seeds in which servers lose the managers.
-    pub const FOR_PROMISES: &[Self] = &[
-        Self::OnePromiseSuffices,
-        Self::PromisedMemberLeftOut,
-        Self::PromiseAtEarlierVersion,
-        Self::PromiseDespiteGrants,
-    ];
-
-    /// Those that the exhaustive search of leases in `catena-sim` must catch.
-    pub const FOR_LEASE_SEARCH: &[Self] = &[
-        Self::OnePromiseSuffices,
-        Self::PromisedMemberLeftOut,
-        Self::JoinDespitePromise,
-        Self::PromiseAtEarlierVersion,
-        Self::PromiseIgnoresDrift,
-        Self::RestartEndsPromises,
-        Self::FirstVersionFromPeer,
-        Self::GrantCoversEarlierVersion,
-    ];
-
-    /// Those that its exhaustive search of extensions must catch.
-    pub const FOR_EXTENSION_SEARCH: &[Self] = &[
-        Self::RevokedTokenExtended,
-        Self::LastExtensionNotAwaited,
-        Self::NewRefereeBelieved,
-        Self::NewRefereesAfterGap,
-    ];
-
     /// Those that `catena-sim` must catch in its seeds with a corrupt block.
     pub const FOR_CORRUPTION: &[Self] = &[Self::LastGoodBlockDiscarded];
 
@@ -420,38 +267,11 @@ impl Bug {
     ];
 
     /// Those that `catena-sim` must catch in its seeds in which chains resume from older copies.
-    pub const FOR_ROLLBACKS: &[Self] = &[
-        Self::RollbackUnannounced,
-        Self::OldCopyCurrentUntilEviction,
-        Self::RollbackUndoneUnmerged,
-        Self::SettledAtOnce,
-    ];
+    pub const FOR_ROLLBACKS: &[Self] =
+        &[Self::RollbackUnannounced, Self::OldCopyCurrentUntilEviction, Self::RollbackUndoneUnmerged];
 
-    /// Those that `catena-file-sim` must catch. `catena-sim` must catch those that are in no list.
-    pub const FOR_FILE_SIMULATOR: &[Self] = &[
-        Self::SeenSizeUnsynced,
-        Self::SyncIgnoresOtherHosts,
-        Self::LossReportedOnce,
-        Self::FailedWriteUnfenced,
-        Self::OverwriteLeavesTimes,
-        Self::SizeInsideWrite,
-        Self::WaitingCallIgnoresLostLock,
-        Self::CallByPathIgnoresLostLock,
-        Self::RepeatedFlockForgotten,
-        Self::LockOutlivesClose,
-        Self::CoveredNamesUnrecalled,
-        Self::BusyFileCovered,
-        Self::OutdatedPageSent,
-        Self::SuccessorLacksTreeLease,
-        Self::OvertakenPageTrusted,
-        Self::OldNameRevived,
-        Self::ReplyLeavesCoverage,
-        Self::ListingOutlivesPolls,
-        Self::PagesOutliveJoin,
-        Self::OpenFileUncovered,
-        Self::HandoverLeavesAppendsUnsettled,
-        Self::ExpiryWithoutReferee,
-        Self::OneRefereeSuffices,
+    /// Those that meta's own simulation must catch in its seeds with rollbacks and restores.
+    pub const FOR_DOUBTS: &[Self] = &[
         Self::LastWriteUnrecorded,
         Self::OpenEpochUndoubted,
         Self::VerdictBeforeRollback,
@@ -459,31 +279,16 @@ impl Bug {
         Self::SparseFileTakenForDense,
         Self::OverwriteTakenForAppend,
         Self::ShortChunkPadded,
-        Self::FailedProposalUnrecorded,
         Self::RegrowthUnrecorded,
-        Self::PackNotReadBack,
-        Self::PackCopiesShareDrives,
-        Self::InheritedPacksSwept,
-        Self::LostPackCopyIgnored,
-        Self::LostPackNotRewritten,
-        Self::UnreadablePackSkipped,
-        Self::MovedToChainLeft,
-        Self::LoneFenceTrusted,
-        Self::SettledForGood,
-        Self::ReopenedFileSettled,
+    ];
+
+    /// Those that meta's own simulation must catch. `catena-sim` must catch all but these and those for chaos.
+    pub const FOR_META_SIMULATION: &[Self] = &[
         Self::CancelledAppendsUnfenced,
         Self::UnwrittenAppendPublished,
         Self::SizeIgnoresRangeLeases,
         Self::ReadIgnoresRangeLeases,
         Self::LeasedWhileCreated,
-        Self::InflationIgnoresPin,
-        Self::SteadyEndOverwritten,
-        Self::SteadyEndTrustedForEver,
-        Self::SizeIgnoresAppendLease,
-        Self::LostAppendLeaseUnreported,
-        Self::LostAppendsUntold,
-        Self::PartialCommitEndsBuffering,
-        Self::ShortExtensionAccepted,
     ];
 }
 
@@ -496,7 +301,7 @@ thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::
 #[cfg(all(feature = "sabotage", debug_assertions))]
 static PLANTED_IN_PROCESS: std::sync::LazyLock<Option<Bug>> = std::sync::LazyLock::new(|| {
     let name = std::env::var("CATENA_PLANTED_BUG").ok()?;
-    Some(*Bug::ALL.iter().find(|bug| format!("{bug:?}") == name).expect("there is such a bug"))
+    Some(*Bug::FOR_CHAOS.iter().find(|bug| format!("{bug:?}") == name).expect("the bug is one for chaos"))
 });
 
 #[cfg(all(feature = "sabotage", debug_assertions))]
@@ -517,17 +322,6 @@ impl Bug {
     pub const fn is_on(self) -> bool {
         false
     }
-}
-
-/// Whether the state machines check their invariants after each step. A planted bug must be caught by its effects, and a
-/// fuzzer's input may describe any state.
-#[inline]
-pub fn checks_invariants() -> bool {
-    #[cfg(all(feature = "sabotage", debug_assertions))]
-    if PLANTED.get().is_some() {
-        return false;
-    }
-    cfg!(all(debug_assertions, not(fuzzing)))
 }
 
 #[cfg(not(debug_assertions))]

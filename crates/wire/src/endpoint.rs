@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
-use std::sync::{LazyLock, OnceLock};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -12,8 +12,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::congestion_control::{self, CongestionControl};
-use crate::names::Name;
-use crate::{Credentials, CredentialsId, Expiry, Role, Scope, priority};
+use crate::{Credentials, CredentialsId, Expiry, Role, Scope};
 
 /// Below the kernel's first retransmission of a SYN, so that a healed partition is noticed sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -33,34 +32,23 @@ const MIN_RETRANSMISSION_WAIT_US: libc::c_int = 50_000;
 /// The runtime that drives this process's outgoing connections, and its listeners unless they were
 /// started on another. Nothing may block on it.
 pub fn runtime() -> &'static Runtime {
-    static RUNTIME: LazyLock<Runtime> =
-        LazyLock::new(|| start_runtime("wire", priority::start_runtime_thread));
-    assert!(catena_os::simulation::scheduler().is_none(), "simulated code must use `catena_wire::task`");
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("wire"));
     &RUNTIME
 }
 
 /// For a listener that [keeps its clients apart](crate::Listener::keeping_clients_apart).
 pub(crate) fn clients_runtime() -> &'static Runtime {
-    CLIENTS_RUNTIME.get_or_init(|| start_runtime("clients", priority::start_clients_thread))
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("clients"));
+    &RUNTIME
 }
 
-static CLIENTS_RUNTIME: OnceLock<Runtime> = OnceLock::new();
-
-/// Whether requests are arriving faster than this process's threads can handle them.
-pub fn has_backlog() -> bool {
-    // A thread moves this many tasks to the shared queue when its own queue overflows.
-    const OVERFLOW_TASKS: usize = 128;
-    let mut runtimes = CLIENTS_RUNTIME.get().into_iter().chain([runtime()]);
-    runtimes.any(|runtime| runtime.metrics().global_queue_depth() >= OVERFLOW_TASKS)
-}
-
-fn start_runtime(thread_name: &str, set_priority: fn()) -> Runtime {
+fn start_runtime(thread_name: &str) -> Runtime {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = Builder::new_multi_thread();
     builder
         .worker_threads(cores.clamp(2, 4))
         .thread_name(thread_name)
-        .on_thread_start(set_priority)
+        .on_thread_start(crate::priority::start_runtime_thread)
         .enable_all();
     builder.build().expect("the process can start threads")
 }
@@ -81,13 +69,6 @@ pub struct Peer {
     /// The peer's [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION). It skips fields from later versions, and cannot decode
     /// variants from them.
     pub protocol_version: u16,
-}
-
-impl Peer {
-    /// A volume's log has every name and every session's ID, so no client may read or write its chunks.
-    pub fn is_barred_from(&self, chunk: catena_types::ChunkId) -> bool {
-        self.role == Role::Client && crate::meta::VolumeId::is_log(chunk.inode)
-    }
 }
 
 impl Peer {
@@ -169,7 +150,6 @@ impl Endpoint {
 
     /// The first attempt to end decides, and the others are closed.
     pub(crate) async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
-        let address = Name::of(address).map_or(Ok(address), |name| name.current_address())?;
         let again = async |delay| {
             tokio::time::sleep(delay).await;
             self.connect_once(address).await

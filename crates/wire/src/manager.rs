@@ -13,7 +13,7 @@ use catena_types::heartbeat::{Counters, FileTraffic, Grant, Heartbeat, Lineage};
 use catena_types::{Chain, ChainId, ChainRollbacks, ChainVersion, Era, FormatLevel, TargetId};
 use serde::{Deserialize, Serialize};
 
-use crate::chain_table::{KnownMembers, NumberedChains, NumberedTargets};
+use crate::chain_table::{KnownMembers, NumberedChains};
 use crate::conditions::Condition;
 pub use crate::conditions::Health;
 use crate::meta::Usage;
@@ -31,9 +31,6 @@ pub const CHECK_ADDRESSES: &str =
 /// The most chains that one [`Request::Chains`] may name.
 pub const MAX_CHAINS_ASKED: usize = 256;
 
-/// How long the manager holds a [`Request::NewerChains`] while none of the chains changes.
-pub const CHAINS_WAIT: Duration = Duration::from_millis(400);
-
 /// Marks the manager's [`Service`].
 pub struct Manager;
 
@@ -49,14 +46,9 @@ impl Service for Manager {
         matches!(response, Response::NotLeader)
     }
 
+    /// The previous release sets no limit on room. Its standbys would refuse a claim too, but only its leader answers `Era`.
     fn downgrade(request: &Request, version: u16) -> Option<Request> {
-        match request {
-            _ if version >= 9 => None,
-            // That release sets no limit on room. Its standbys would refuse a claim too, but only its leader answers `Era`.
-            Request::ClaimRoom(_) => Some(Request::Era),
-            Request::NewerChains(known) => Some(Request::Chains(known.iter().map(|&(id, _)| id).collect())),
-            _ => None,
-        }
+        (version < 9 && matches!(request, Request::ClaimRoom(_))).then_some(Request::Era)
     }
 }
 
@@ -130,10 +122,6 @@ pub enum Request {
     /// Asks what this volume must know of the rollbacks of up to [`MAX_CHAINS_ASKED`] chains. Servers and admins only.
     /// Answered by `Rollbacks`.
     Rollbacks(u32, Vec<ChainId>),
-    /// As `Chains`, but only later versions than these are sent, and the manager waits up to [`CHAINS_WAIT`] for one.
-    NewerChains(Vec<(ChainId, ChainVersion)>),
-    /// From a meta server: what these chains may serve of this volume while they are unproven. Answered by `Settled`.
-    Settled(u32, Vec<ChainId>),
 }
 
 /// A manager's answer. Each [`Request`] says which variants it can get.
@@ -186,9 +174,6 @@ pub enum Response {
     Room(Room),
     /// Answers [`Request::Rollbacks`].
     Rollbacks(Vec<ChainRollbacks>),
-    /// Answers [`Request::Settled`]: each chain's version, and a revision of the volume. The members of that version have
-    /// every write of the write epochs that had ended by then.
-    Settled(Vec<(ChainId, ChainVersion, u64)>),
 }
 
 /// The kinds of server that elect a leader.
@@ -290,7 +275,7 @@ pub struct Table {
     /// The chains that changed after `since`, except for those in `numbered`.
     pub chains: Vec<PackedChain>,
     /// Targets that are silent, nearly full or slow. New data should prefer chains that have none of them.
-    /// Always the whole list, except for those in `numbered`.
+    /// Always the whole list.
     pub avoid: Vec<TargetId>,
     /// The targets in `avoid` whose drive or link is slow. Reads should prefer other members too.
     pub slow: Vec<TargetId>,
@@ -299,27 +284,18 @@ pub struct Table {
     /// The chains that have too few members to take writes because their other drives are full. Always the whole list.
     #[serde(default)]
     pub full_chains: Box<[ChainId]>,
-    /// For a caller that has asked for this form, unless the page is shorter without it.
-    pub numbered: Option<Box<NumberedPage>>,
-}
-
-/// The part of a [`Table`] that is in the compact form.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NumberedPage {
-    /// The ordinary chains that changed.
-    pub chains: NumberedChains,
-    /// More of [`Table::avoid`].
-    pub avoid: NumberedTargets,
-    /// More of [`Table::slow`].
-    pub slow: NumberedTargets,
+    /// The ordinary chains that changed, for a caller that has asked for this form.
+    pub numbered: Option<Box<NumberedChains>>,
 }
 
 impl Table {
-    /// About how many bytes the page's chains and advice take in a message.
-    pub fn bytes(&self) -> usize {
-        let numbered = self.numbered.iter().map(|it| it.chains.bytes() + it.avoid.bytes() + it.slow.bytes());
-        let advice = size_of_val(&*self.avoid) + size_of_val(&*self.slow) + size_of_val(&*self.full_chains);
-        self.chains.iter().map(PackedChain::bytes).chain(numbered).sum::<usize>() + advice
+    /// The encoded length of the page's chains.
+    pub fn chain_bytes(&self) -> usize {
+        self.chains
+            .iter()
+            .map(PackedChain::bytes)
+            .chain(self.numbered.iter().map(|chains| chains.bytes()))
+            .sum()
     }
 }
 
@@ -375,11 +351,6 @@ pub enum Admin {
     /// Makes clients ask meta before they use a chunk that one of these chains had at this version. A restore sends it for
     /// the chains on which it has found chunks in doubt.
     AnnounceDoubts(Vec<(ChainId, ChainVersion)>),
-    /// Says that these silent servers are switched off, so that their chains cannot be serving without the manager.
-    ConfirmOff(Vec<String>),
-    /// Changes nothing, and is refused while some chain may be serving with no member that hears the manager. A restore
-    /// sends it.
-    ReachEveryChain,
 }
 
 /// What the operator wants of a chain that has lost writes.

@@ -11,8 +11,6 @@ import torch
 from support import LEASE_SECONDS, MIB, noise
 from tensors import assert_same, on_ranks, weights
 
-import catena
-
 RECORD_BYTES, RECORDS = 300_001, 96
 
 
@@ -63,12 +61,6 @@ def test_tensors_of_any_type_are_written_and_filled_in_place(client, home):
         assert_same(loaded, saved)
         with pytest.raises(ValueError, match="contiguous"):
             file.pread_into(loaded["odd"].T, 0)
-
-
-def test_a_tensor_of_one_element_is_written_whatever_its_stride(client: catena.Client, home: str) -> None:
-    with client.open(f"{home}/one", "w+b") as file:
-        file.write(torch.arange(16, dtype=torch.int16).reshape(4, 4)[1:2, 1])
-        assert file.pread(10, 0) == numpy.int16(5).tobytes()
 
 
 def test_torch_and_numpy_save_and_load(home, mounted):

@@ -6,13 +6,12 @@
 
 use anyhow::{Context, Result, ensure};
 use catena_bench::Pattern;
-use catena_client::{Client, Config, Creator, Handle, OpenOptions, ROOT, RenameMode};
+use catena_client::{Client, Config, Creator, Handle, OpenOptions, ROOT};
 use catena_types::CHUNK_BYTES;
 
 pub const CHUNKS_IN_A_SHARD: u64 = 64;
 const STORED_BYTES: usize = 64 << 10;
 const STATE_BYTES: usize = 16 << 10;
-const SPARSE_BYTES: usize = 512;
 const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: 0o644 };
 
 /// One client with its open files.
@@ -23,22 +22,13 @@ pub struct Host {
     /// Of the last overwrite that was synced.
     version: u32,
     shards: Vec<Handle>,
-    config: Config,
-    sparse: Vec<SparseFile>,
-}
-
-/// An open file with a few bytes at the start of each chunk.
-struct SparseFile {
-    name: String,
-    handle: Handle,
-    chunks: u64,
 }
 
 impl Host {
     pub fn connect(config: Config, number: u32) -> Result<Self> {
-        let client = Client::connect(config.clone())?;
+        let client = Client::connect(config)?;
         let state = create(&client, &state_name(number))?;
-        Ok(Self { client, number, state, version: 0, shards: Vec::new(), config, sparse: Vec::new() })
+        Ok(Self { client, number, state, version: 0, shards: Vec::new() })
     }
 
     pub fn write_shard(&self, shard: u32) -> Result<()> {
@@ -81,54 +71,6 @@ impl Host {
         self.check(self.open(&name)?, 0, STATE_BYTES, pattern).context(name)
     }
 
-    pub fn create_empty_shard(&self, shard: u32) -> Result<()> {
-        Ok(self.client.release(create(&self.client, &shard_name(shard))?)?)
-    }
-
-    pub fn rename(&self) -> Result<()> {
-        let (from, to) = (state_name(self.number), format!("renamed-{}", self.number));
-        Ok(self.client.rename(ROOT, from.as_bytes(), ROOT, to.as_bytes(), RenameMode::Replace)?)
-    }
-
-    pub fn write_sparse(&mut self, chunks: u64) -> Result<()> {
-        let name = format!("sparse-{}-{}", self.number, self.sparse.len());
-        let handle = create(&self.client, &name)?;
-        (0..chunks).try_for_each(|chunk| self.write_start_of(handle, chunk))?;
-        self.sparse.push(SparseFile { name, handle, chunks });
-        Ok(self.client.fsync(handle)?)
-    }
-
-    /// Dies without a word. A new client then checks and extends the sparse files, one after another.
-    pub fn replace(&mut self) -> Result<()> {
-        self.client.crash();
-        self.client = Client::connect(self.config.clone())?;
-        for SparseFile { name, chunks, .. } in &self.sparse {
-            let inode = self.client.lookup(ROOT, name.as_bytes())?.inode;
-            let file = self.client.open(inode, OpenOptions { write: true, ..OpenOptions::default() })?;
-            for offset in [0, (chunks - 1) * u64::from(CHUNK_BYTES)] {
-                self.check(file, offset, SPARSE_BYTES, sparse_pattern(self.number)).context(name.clone())?;
-            }
-            self.write_start_of(file, *chunks)?;
-            self.client.fsync(file)?;
-        }
-        Ok(())
-    }
-
-    pub fn remove_sparse(&mut self) -> Result<()> {
-        for SparseFile { name, handle, .. } in self.sparse.drain(..) {
-            self.client.release(handle)?;
-            self.client.unlink(ROOT, name.as_bytes())?;
-        }
-        Ok(())
-    }
-
-    fn write_start_of(&self, file: Handle, chunk: u64) -> Result<()> {
-        let (offset, mut bytes) = (chunk * u64::from(CHUNK_BYTES), [0; SPARSE_BYTES]);
-        sparse_pattern(self.number).fill(offset, &mut bytes);
-        self.client.write(file, offset, &bytes)?;
-        Ok(())
-    }
-
     fn open(&self, name: &str) -> Result<Handle> {
         let inode = self.client.lookup(ROOT, name.as_bytes())?.inode;
         Ok(self.client.open(inode, OpenOptions::default())?)
@@ -140,11 +82,6 @@ impl Host {
         ensure!(read == length, "short read at offset {offset}: {read} bytes of {length}");
         Ok(pattern.check(offset, &bytes)?)
     }
-}
-
-/// What one copy of the shards and of the hosts' own files takes.
-pub fn corpus_bytes(shards: u32, hosts: u32) -> u64 {
-    u64::from(shards) * CHUNKS_IN_A_SHARD * STORED_BYTES as u64 + u64::from(hosts) * STATE_BYTES as u64
 }
 
 fn create(client: &Client, name: &str) -> Result<Handle> {
@@ -166,8 +103,4 @@ fn shard_pattern(shard: u32) -> Pattern {
 
 fn state_pattern(host: u32, version: u32) -> Pattern {
     Pattern::new(1).child(host.into()).child(version.into())
-}
-
-fn sparse_pattern(host: u32) -> Pattern {
-    Pattern::new(2).child(host.into())
 }

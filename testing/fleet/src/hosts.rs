@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::host::Host;
-use crate::storm::Step;
 
 /// How many of a process's clients are at work at once, when all have the same thing to do.
 const AT_ONCE: usize = 2;
@@ -51,32 +50,6 @@ pub enum Order {
     /// Only answer.
     Report,
     Audit,
-    /// Each creates the empty files whose numbers fall to it.
-    CreateShared {
-        files: u32,
-        clients: u32,
-    },
-    /// Each opens all those files, and keeps them open.
-    OpenShared {
-        files: u32,
-    },
-    /// The first of each process overwrites its file and renames it, which counts as one write.
-    Rename,
-    /// Each of the first `hosts` writes files with a few bytes in each chunk, and keeps them open.
-    WriteSparse {
-        hosts: u32,
-        files: u32,
-        chunks: u64,
-    },
-    /// Each of the first `hosts` dies, and a new client reads and writes its sparse files.
-    Replace {
-        hosts: u32,
-    },
-    RemoveSparse,
-    Checkpoint {
-        step: Step,
-        clients: u32,
-    },
 }
 
 /// What happened since the last answer.
@@ -134,7 +107,6 @@ struct Member {
 enum Call {
     Read,
     Write,
-    Rename,
 }
 
 impl Hosts {
@@ -158,25 +130,6 @@ impl Hosts {
             }
             Order::Report => Ok(()),
             Order::Audit => self.audit(),
-            Order::CreateShared { files, clients } => self.each(|index, member| {
-                let mut mine = (self.first + index as u32..files).step_by(clients as usize);
-                mine.try_for_each(|file| member.host.lock().create_empty_shard(file))
-            }),
-            Order::OpenShared { files } => self.each(|_, member| member.host.lock().open_shards(files)),
-            Order::Rename => self.all[0].make(Call::Rename, &self.stats),
-            Order::WriteSparse { hosts, files, chunks } => self.each(|index, member| {
-                let files = if self.first + (index as u32) < hosts { files } else { 0 };
-                (0..files).try_for_each(|_| member.host.lock().write_sparse(chunks))
-            }),
-            Order::Replace { hosts } => {
-                let dying = self.all.iter().take(hosts.saturating_sub(self.first) as usize);
-                in_parallel(dying, |member| member.host.lock().replace()).map(drop)
-            }
-            Order::RemoveSparse => self.each(|_, member| member.host.lock().remove_sparse()),
-            Order::Checkpoint { step, clients } => {
-                let members = self.all.iter().zip(self.first..);
-                in_parallel(members, |(member, number)| step.take(&member.client, number, clients)).map(drop)
-            }
         }
     }
 
@@ -244,15 +197,17 @@ impl Hosts {
 impl Member {
     fn make(&self, call: Call, stats: &Mutex<Stats>) -> Result<()> {
         let (mut host, began) = (self.host.lock(), Instant::now());
-        let written = |()| Stats { writes: 1, longest_write: began.elapsed(), ..Stats::default() };
         let made = match call {
             Call::Read => host.read_sample().map(|()| Stats {
                 reads: 1,
                 longest_read: began.elapsed(),
                 ..Stats::default()
             }),
-            Call::Write => host.overwrite().map(written),
-            Call::Rename => host.overwrite().and_then(|()| host.rename()).map(written),
+            Call::Write => host.overwrite().map(|()| Stats {
+                writes: 1,
+                longest_write: began.elapsed(),
+                ..Stats::default()
+            }),
         }?;
         let mut stats = stats.lock();
         *stats = stats.merge(made);
@@ -265,7 +220,7 @@ fn give_up(error: &anyhow::Error) -> ! {
     std::process::exit(1)
 }
 
-pub fn in_parallel<I: Send, T: Send>(
+fn in_parallel<I: Send, T: Send>(
     items: impl Iterator<Item = I>,
     work: impl Fn(I) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {

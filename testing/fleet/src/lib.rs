@@ -5,15 +5,10 @@
 //! check every byte, while `run` kills a server, a rack and the manager's leader.
 
 mod clients;
-pub mod crowd;
 mod host;
 mod hosts;
-mod limits;
-pub mod opens;
 mod report;
 mod run;
-pub mod shared_log;
-mod storm;
 mod usage;
 mod watch;
 
@@ -24,34 +19,11 @@ pub use hosts::serve as serve_hosts;
 pub use run::run;
 pub use usage::{ResourceUsage, processor_time};
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub enum Scenario {
-    /// A server, a rack and the manager's leader fail in turn
-    Servers,
-    /// The meta leader fails while every client has many files open
-    Meta,
-    /// A rack of hosts dies with 800 small files open, and one that is on every chain
-    Hosts,
-    /// Every client removes a file of many chunks
-    Deletion,
-    /// Every client creates, syncs and renames 8 files in one directory; all list it, and one removes it
-    Checkpoint,
-}
-
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {
     /// A new directory for the lab, best in memory (/dev/shm); the full size needs 10 GiB there
     #[arg(value_name = "DIR")]
     pub directory: PathBuf,
-    /// What happens once the clients have connected
-    #[arg(long, value_enum, default_value_t = Scenario::Servers)]
-    pub scenario: Scenario,
-    /// In the scenario `meta`, the files that each client has open
-    #[arg(long, value_name = "N", default_value_t = 1000)]
-    pub open_files: u32,
-    /// In the scenario `deletion`, the chunks that each client deletes
-    #[arg(long, value_name = "N", default_value_t = 150)]
-    pub deleted_chunks: u64,
     /// Storage servers
     #[arg(long, value_name = "N", default_value_t = 240)]
     pub servers: u16,

@@ -9,13 +9,13 @@ use anyhow::{Result, ensure};
 use catena_lab::{Kind, Lab, Node, Options};
 use serde_json::json;
 
+use crate::Config;
 use crate::clients::Clients;
 use crate::host::CHUNKS_IN_A_SHARD;
 use crate::hosts::{Order, Stats};
 use crate::report::{Phase, Printer, print_cost};
 use crate::usage::{ResourceUsage, processor_time};
 use crate::watch::Watch;
-use crate::{Config, Scenario};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REPAIR: Duration = Duration::from_secs(300);
@@ -44,14 +44,14 @@ pub fn run(config: &Config, binary: &Path) -> Result<()> {
     outcome.and(lab.down())
 }
 
-pub struct Run<'a> {
-    pub config: &'a Config,
-    pub lab: &'a Lab,
-    pub printer: Printer,
-    pub clients: Clients,
-    pub watch: Watch,
+struct Run<'a> {
+    config: &'a Config,
+    lab: &'a Lab,
+    printer: Printer,
+    clients: Clients,
+    watch: Watch,
     dead: BTreeSet<SocketAddr>,
-    pub complaints: Vec<String>,
+    complaints: Vec<String>,
 }
 
 /// The leading manager's totals.
@@ -76,24 +76,12 @@ impl<'a> Run<'a> {
 
     fn play(mut self) -> Result<()> {
         Phase::print_heading(self.printer)?;
-        self.phase("connect", |run| run.clients.connect(run.lab))?;
-        match self.config.scenario {
-            Scenario::Servers => self.fail_servers(),
-            Scenario::Meta => self.fail_meta(),
-            Scenario::Hosts => self.lose_hosts(),
-            Scenario::Deletion => self.delete_files(),
-            Scenario::Checkpoint => self.publish_checkpoint(),
-        }?;
-        ensure!(self.config.ignore_stalls || self.complaints.is_empty(), "{}", self.complaints.join("; "));
-        self.printer.remark("Every byte was right.".into())
-    }
-
-    fn fail_servers(&mut self) -> Result<()> {
-        let (shards, reads) = (self.shards(), u32::from(self.config.servers) * READS_TO_MEET_A_SERVER);
-        self.write_corpus()?;
-        self.phase("first reads", |run| run.clients.order(&Order::Meet { shards, reads }))?;
+        self.warm_up()?;
         self.phase("idle", |run| run.ride_out(&[]))?;
-        self.begin_work()?;
+        let every = |in_a_minute| Duration::from_secs(60) / in_a_minute;
+        let work =
+            Order::Work { read_every: every(self.config.reads), write_every: every(self.config.writes) };
+        self.phase("steady", |run| run.clients.order(&work).and_then(|_| run.ride_out(&[])))?;
         let costs = self.costs()?;
 
         let servers = self.lab.plan().nodes(Kind::Storage);
@@ -103,27 +91,24 @@ impl<'a> Run<'a> {
         self.phase("the manager", |run| run.ride_out(&[run.lab.leader(Kind::Manager)?]))?;
         self.phase("audit", |run| run.clients.order(&Order::Audit))?;
 
-        costs.into_iter().try_for_each(|(name, usage, count)| print_cost(self.printer, name, usage, count))
+        costs
+            .into_iter()
+            .try_for_each(|(name, usage, count)| print_cost(self.printer, name, usage, count))?;
+        ensure!(self.config.ignore_stalls || self.complaints.is_empty(), "{}", self.complaints.join("; "));
+        self.printer.remark("Every byte was right.".into())
     }
 
-    pub fn shards(&self) -> u32 {
-        (u64::from(self.config.servers) * u64::from(self.config.drives)).div_ceil(CHUNKS_IN_A_SHARD) as u32
-    }
-
-    pub fn write_corpus(&mut self) -> Result<()> {
-        let write = Order::Write { shards: self.shards(), clients: self.config.clients };
-        self.phase("first writes", |run| run.clients.order(&write))
-    }
-
-    pub fn begin_work(&mut self) -> Result<()> {
-        let every = |in_a_minute| Duration::from_secs(60) / in_a_minute;
-        let work =
-            Order::Work { read_every: every(self.config.reads), write_every: every(self.config.writes) };
-        self.phase("steady", |run| run.clients.order(&work).and_then(|_| run.ride_out(&[])))
+    fn warm_up(&mut self) -> Result<()> {
+        let &Config { servers, drives, clients, .. } = self.config;
+        let shards = (u64::from(servers) * u64::from(drives)).div_ceil(CHUNKS_IN_A_SHARD) as u32;
+        let reads = u32::from(servers) * READS_TO_MEET_A_SERVER;
+        self.phase("connect", |run| run.clients.connect(run.lab))?;
+        self.phase("first writes", |run| run.clients.order(&Order::Write { shards, clients }))?;
+        self.phase("first reads", |run| run.clients.order(&Order::Meet { shards, reads }))
     }
 
     /// Fails the victims together. Waits for the length of a phase, and until their copies have been rebuilt.
-    pub fn ride_out(&mut self, victims: &[Node]) -> Result<Stats> {
+    fn ride_out(&mut self, victims: &[Node]) -> Result<Stats> {
         let (plan, began) = (self.lab.plan(), Instant::now());
         self.dead.extend(victims.iter().map(|victim| plan.address(*victim)));
         self.lab.fail_together(victims, self.config.freeze)?;
@@ -137,7 +122,7 @@ impl<'a> Run<'a> {
         self.clients.order(&Order::Report)
     }
 
-    pub fn phase(&mut self, name: &'static str, act: impl FnOnce(&mut Self) -> Result<Stats>) -> Result<()> {
+    fn phase(&mut self, name: &'static str, act: impl FnOnce(&mut Self) -> Result<Stats>) -> Result<()> {
         let managers = self.lab.plan().nodes(Kind::Manager);
         let time_of = |run: &Self, manager: Node| processor_time(&run.process_ids(&[manager]));
         let before = self.reading()?;

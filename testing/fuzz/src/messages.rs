@@ -19,10 +19,9 @@ pub fn run(input: &[u8]) {
         2 => decode::<manager::Request>(bytes, drop),
         3 => decode(bytes, |response| match response {
             manager::Response::Chains(chains) => chains.iter().for_each(|chain| drop(chain.unpack())),
-            manager::Response::Table(page) => page.numbered.into_iter().for_each(|numbered| {
-                let mut table = catena_wire::chain_table::ChainTable::default();
-                drop((table.decode(&numbered.chains), table.decode_targets(&numbered.avoid)));
-            }),
+            manager::Response::Table(page) => drop(
+                page.numbered.map(|chains| catena_wire::chain_table::ChainTable::default().decode(&chains)),
+            ),
             _ => {}
         }),
         4 => decode::<storage::Request>(bytes, drop),

@@ -62,6 +62,6 @@ pub fn backup(input: &[u8]) {
     let _ = backup_file::read(&scratch("backup"), |part| match part {
         Part::Volume(_, page) => image.add(&page),
         Part::Table(_, records) => catena_manager::decode(&records).map(drop),
-        Part::Pack(..) | Part::End => Ok(()),
+        Part::End => Ok(()),
     });
 }

@@ -106,15 +106,9 @@ impl EntryChange {
             Self::Restore(view) => {
                 Operation::RestoreFile { view, parent, name, inode: new_inode(Kind::File) }
             }
-            Self::Rename(new_parent, new_name, mode) => Operation::Rename {
-                parent,
-                name,
-                new_parent,
-                new_name: new_name.name(),
-                mode,
-                requester,
-                renew_parent: false,
-            },
+            Self::Rename(new_parent, new_name, mode) => {
+                Operation::Rename { parent, name, new_parent, new_name: new_name.name(), mode, requester }
+            }
             Self::Remove(directory) => {
                 Operation::Remove { parent, name, directory, renew_parent: true, requester }
             }
@@ -247,14 +241,7 @@ impl Peer {
             ) => {
                 let (sequence, serial, bytes) = (call.sequence, ordered.serial, Default::default());
                 self.direct.push((
-                    PendingAppend {
-                        inode,
-                        sequence,
-                        serial,
-                        bytes,
-                        direct_length: Some(length),
-                        offset: None,
-                    },
+                    PendingAppend { inode, sequence, serial, bytes, direct_length: Some(length) },
                     None,
                 ));
             }
@@ -444,12 +431,7 @@ impl Rig<'_> {
                 peer.open_for_writing.extend(is_writer.then_some(inode));
                 peer.reports += 1;
                 let report = peer.reports;
-                self.call(
-                    client,
-                    None,
-                    vec![],
-                    Operation::SetWriter { inode, is_writer, report, appends: None },
-                );
+                self.call(client, None, vec![], Operation::SetWriter { inode, is_writer, report });
             }
             Step::StoreGoesOrReturns => self.store_is_up ^= true,
             Step::FailOver => {
@@ -614,7 +596,6 @@ impl Rig<'_> {
             client: self.identity(client),
             join_serial: self.peer(client).joined,
             received: Serial(0),
-            ..Default::default()
         };
         self.post(Some(client), Request::Poll(poll));
         self.settle();
@@ -630,7 +611,6 @@ impl Rig<'_> {
                         abandon: false,
                         follows: false,
                         writer_report: self.peer(client).writer_report(inode),
-                        appends: None,
                     };
                     (vec![release], Operation::Release)
                 }
@@ -646,7 +626,7 @@ impl Rig<'_> {
                 Notice::QueryOpens { inode, serial: query, .. } => {
                     (vec![], Operation::ReportOpens { inode, query, is_open: false })
                 }
-                Notice::RecallRange { .. } | Notice::RecallAppends { .. } => continue,
+                Notice::RecallRange { .. } => continue,
             };
             self.call(client, None, releases, answer);
         }

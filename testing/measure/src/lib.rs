@@ -11,8 +11,6 @@ use std::path::Path;
 /// One measurement, with its arguments.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Fill one volume of a new lab, and measure memory, etcd, a failover, a cold start, a backup and fsck
-    Capacity(volumes::capacity::Arguments),
     /// Read chunks that are being rewritten, with a separate client for each reader and writer
     HotClients(hot_clients::Arguments),
     /// Load the metadata server with the data loaders of many hosts
@@ -28,7 +26,6 @@ pub enum Command {
 /// `binary` is the `catena` under test.
 pub fn run(command: Command, binary: &Path) -> anyhow::Result<()> {
     match command {
-        Command::Capacity(arguments) => volumes::capacity::run(arguments, binary),
         Command::HotClients(arguments) => hot_clients::run(arguments, binary),
         Command::Loaders(rig) => loaders::run(*rig),
         Command::Resync(arguments) => resync::run(arguments, binary),

@@ -100,8 +100,6 @@ pub enum Request {
     /// Reads the start of a cell through a mapping that the thread keeps.
     Peek(usize),
     Stat,
-    /// Seeks to the end, for which a kernel must have the true size.
-    Seek,
     Truncate(usize),
     Allocate(usize),
     Punch(Range<usize>),
@@ -118,7 +116,6 @@ pub enum Request {
 pub enum Answer {
     Done,
     At(usize),
-    End(usize),
     Cells(Vec<Cell>),
     Status { size: usize, links: u32, permissions: u16 },
     Tag(u8),

@@ -219,7 +219,6 @@ impl<'a> Racer<'a> {
                 return Ok(Answer::Cells(Vec::from_iter(cell)));
             }
             Request::Stat => return Ok(described(&file()?.stat()?, *geometry)),
-            Request::Seek => return Ok(Answer::End(geometry.position(file()?.end()?))),
             Request::Truncate(size) => file()?.truncate(geometry.offset(size))?,
             Request::Allocate(size) => {
                 file()?.fallocate(FallocateFlags::empty(), 0, geometry.offset(size))?

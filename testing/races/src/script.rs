@@ -26,7 +26,6 @@ enum Kind {
     ReadStart,
     Peek,
     Stat,
-    Seek,
     Sync,
     Reopen,
     Truncate,
@@ -67,7 +66,6 @@ const CHANGES: &[(Kind, u32)] = &[
 const LOOKS: &[(Kind, u32)] = &[
     (Kind::ReadEnd, 10),
     (Kind::Stat, 5),
-    (Kind::Seek, 3),
     (Kind::Peek, 4),
     (Kind::ReadStart, 3),
     (Kind::ReadInside, 2),
@@ -293,7 +291,6 @@ impl<'a> Script<'a> {
             Kind::ReadStart => self.read(0, 2),
             Kind::Peek => Request::Peek(inside.saturating_sub(length - 1)),
             Kind::Stat => Request::Stat,
-            Kind::Seek => Request::Seek,
             Kind::Sync => Request::Sync,
             Kind::Reopen | Kind::Create => Request::Close,
             Kind::Truncate => {

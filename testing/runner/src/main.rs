@@ -47,27 +47,12 @@ enum Command {
     /// Run hundreds of servers and thousands of clients, kill a server, a rack and the manager, and show the
     /// cost
     Fleet(catena_fleet::Config),
-    /// Run the real managers and metas for light stand-ins of a thousand servers and their clients, and fail a rack
-    Crowd(catena_fleet::crowd::Config),
-    /// Have thousands of clients append to one log, while hundreds tail it and check every record
-    FleetLog(catena_fleet::shared_log::Config),
-    /// Have thousands of clients open random files of a corpus that nobody changes
-    FleetOpens(catena_fleet::opens::Config),
     /// Run a measurement that needs the client library; the scripts in testing/measure call these
     #[command(subcommand)]
     Measure(catena_measure::Command),
     /// A process of clients for `fleet`
     #[command(hide = true)]
     Hosts,
-    /// A process of stand-ins for `crowd`
-    #[command(hide = true)]
-    StandIns,
-    /// A process of clients for `fleet-log`
-    #[command(hide = true)]
-    LogHosts,
-    /// A process of clients for `fleet-opens`
-    #[command(hide = true)]
-    OpeningHosts,
     /// The process that holds one mount's mappings, for chaos and races
     #[command(hide = true)]
     Mapper,
@@ -105,13 +90,7 @@ fn run(command: Command, catena: Option<PathBuf>) -> Result<()> {
         Command::Races(config) => catena_races::run(&config, &locate(catena)?),
         Command::Fleet(config) => catena_fleet::run(&config, &locate(catena)?),
         Command::Measure(command) => catena_measure::run(command, &locate(catena)?),
-        Command::Crowd(config) => catena_fleet::crowd::run(&config, &locate(catena)?),
-        Command::StandIns => catena_fleet::crowd::serve(),
         Command::Hosts => catena_fleet::serve_hosts(),
-        Command::FleetLog(config) => catena_fleet::shared_log::run(&config, &locate(catena)?),
-        Command::LogHosts => catena_fleet::shared_log::serve(),
-        Command::FleetOpens(config) => catena_fleet::opens::run(&config, &locate(catena)?),
-        Command::OpeningHosts => catena_fleet::opens::serve(),
         Command::Mapper => Ok(catena_harness::mapping::serve_mappings()?),
         Command::Record { round, audit } => catena_chaos::record(&round, audit),
         Command::Read { round, reader } => reader.run(&round),

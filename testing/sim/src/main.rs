@@ -3,10 +3,7 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use catena_sim::exhaustive::{
-    Explored, QUICK_LEASE_SCENES, QUICK_SCENES, THOROUGH_LEASE_SCENES, THOROUGH_SCENES, explore,
-    explore_extensions,
-};
+use catena_sim::exhaustive::{QUICK_SCENES, Scene, THOROUGH_SCENES, explore};
 use catena_sim::seeded::{self, Path};
 use clap::Parser;
 
@@ -19,7 +16,7 @@ struct Arguments {
     /// The first seed to run. From 1000000000 on, several drives of a chain lose data in each seed. From
     /// 2000000000 on, drives stay full or hung after an outage, or the operator tries to abandon every chain. From
     /// 3000000000 on, a chain is rebuilt from a member that has a corrupt block. From 4000000000 on, chains resume
-    /// from older copies. From 9000000000 on, servers lose the managers and give each other promises.
+    /// from older copies.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Run just this seed.
@@ -86,28 +83,23 @@ fn run_seeds(arguments: &Arguments) -> bool {
 }
 
 fn explore_all() -> bool {
-    let explore_one = |name: &str, search: &dyn Fn() -> Result<Explored, String>| {
-        let (start, outcome) = (Instant::now(), search());
+    let explore_one = |scene: &Scene| {
+        let (start, outcome) = (Instant::now(), explore(scene));
         match &outcome {
             Ok(found) => {
-                let Explored { states, moves, depth } = found;
+                let (states, moves, depth, name) = (found.states, found.moves, found.depth, scene.name);
                 println!(
                     "{states:>10} states {moves:>11} moves, {depth:>3} deep, {:>6.1?}: {name}",
                     start.elapsed()
                 );
             }
-            Err(violation) => println!("{name} FAILED: {violation}"),
+            Err(violation) => println!("{} FAILED: {violation}", scene.name),
         }
         outcome.is_ok()
     };
     std::thread::scope(|scope| {
         let scenes = QUICK_SCENES.iter().chain(THOROUGH_SCENES);
-        let mut searches =
-            Vec::from_iter(scenes.map(|it| scope.spawn(move || explore_one(it.name, &|| explore(it)))));
-        let scenes = QUICK_LEASE_SCENES.iter().chain(THOROUGH_LEASE_SCENES);
-        searches.extend(scenes.map(|it| scope.spawn(move || explore_one(it.name, &|| it.explore()))));
-        searches
-            .push(scope.spawn(move || explore_one("a silent host extends its leases", &explore_extensions)));
+        let searches: Vec<_> = scenes.map(|scene| scope.spawn(move || explore_one(scene))).collect();
         searches.into_iter().all(|search| search.join().unwrap_or(false))
     })
 }

@@ -22,8 +22,6 @@ pub enum Part {
     /// The manager's format, and its records.
     Table(u8, Vec<Vec<u8>>),
     Volume(u32, BackupPage),
-    /// Only in the backup of a store: the record of a part of a volume's log that is on chains.
-    Pack(u32, Vec<u8>),
 }
 
 /// Writes a backup. The file gets its name only once it is complete and durable, and only its owner may read

@@ -8,7 +8,6 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use catena_meta::restore::StorePart;
 use catena_store::{Location, Store};
 use catena_wire::meta::{BackupPage, Reply, Request, VolumeId};
 use catena_wire::{manager, runtime};
@@ -22,8 +21,6 @@ use crate::terminal::{Output, Step, bytes, plural};
 /// For one page, of up to 8 MiB.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT: Duration = Duration::from_secs(60);
-const NAMES_PACKS: &str =
-    " A restore reads the log's older part from the chains, which keep it until `catena restore finish`.";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -49,10 +46,9 @@ pub fn run(options: &Options) -> Result<()> {
     let cannot_write = || format!("cannot write {}", options.to.display());
     let mut file = Writer::create(&options.to).with_context(cannot_write)?;
     let step = Step::begin("Backing up");
-    let (mut has_table, mut names_packs) = (false, false);
+    let mut has_table = false;
     let mut add = |part: Part| {
         has_table |= matches!(part, Part::Table(..));
-        names_packs |= matches!(part, Part::Pack(..));
         file.add(&part).with_context(cannot_write)
     };
     let mut cluster = None;
@@ -70,10 +66,9 @@ pub fn run(options: &Options) -> Result<()> {
     step.end();
     let (count, to) = (plural(volumes.len() as u64, "volume"), options.to.display());
     let text = format!(
-        "Wrote {}{count} to {to}: {}.{}",
+        "Wrote {}{count} to {to}: {}.",
         if has_table { "the chain table and " } else { "" },
-        bytes(size),
-        if names_packs { NAMES_PACKS } else { "" }
+        bytes(size)
     );
     options.output.report(&json!({ "volumes": volumes, "bytes": size }), text)
 }
@@ -111,9 +106,8 @@ async fn copy_store(
         add(Part::Table(format, records))?;
     }
     for &volume in volumes {
-        catena_meta::restore::read_store(&store, VolumeId(volume), |part| match part {
-            StorePart::PackRecord(record) => add(Part::Pack(volume.into(), record)),
-            StorePart::Page(page) => add(Part::Volume(volume.into(), page)),
+        catena_meta::restore::read_store(&store, VolumeId(volume), |page| {
+            add(Part::Volume(volume.into(), page))
         })
         .await
         .with_context(|| format!("cannot copy volume {volume}"))?;

@@ -102,8 +102,8 @@ fn volume(subject: &Subject, from: Option<&Path>, store: &Location, replace: boo
     let (cluster, number) = (subject.address.connect()?, subject.volume);
     cluster.status().context("restoring a volume needs a running manager")?;
     let step = Step::begin(format!("Restoring volume {number}"));
+    let image = from.map_or_else(|| Ok(Image::empty()), |from| read_image(from, number))?;
     let chunks = ChunkClient::new(&cluster.endpoint, &subject.address.resolve()?.1);
-    let image = from.map_or_else(|| Ok(Image::empty()), |from| read_image(from, number, &chunks))?;
     let Restored { files, damaged } = runtime().block_on(async {
         image.restore(VolumeId(number), &Store::open(store, None)?, &chunks, replace).await
     })?;
@@ -122,13 +122,10 @@ fn volume(subject: &Subject, from: Option<&Path>, store: &Location, replace: boo
     Ok(())
 }
 
-fn read_image(from: &Path, number: u16, chunks: &ChunkClient) -> Result<Image> {
+fn read_image(from: &Path, number: u16) -> Result<Image> {
     let mut image = Image::default();
     file::read(from, |part| match part {
         Part::Volume(volume, page) if volume == u32::from(number) => image.add(&page),
-        Part::Pack(volume, record) if volume == u32::from(number) => {
-            image.add_pack(&record, VolumeId(number), chunks)
-        }
         _ => Ok(()),
     })?;
     Ok(image)

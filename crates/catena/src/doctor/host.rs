@@ -28,12 +28,6 @@ impl Findings {
             Ok(Some(advice)) => self.warning("kernel", advice),
             Err(error) => self.warning("kernel", format!("{error:#}")),
         }
-        match catena_mount::check_io_uring() {
-            Ok(()) => self.ok("kernel", format!("Linux {release} can pass requests over io_uring")),
-            Err(error) => {
-                self.ok("kernel", format!("the setting `io-uring` would have no effect: {error:#}"))
-            }
-        }
         // A mount raises the limit by itself if it may. Root in a container may not.
         let may_raise = access(Path::new(SETTINGS).join(PAGE_LIMIT), Access::WRITE_OK).is_ok();
         match kernel_setting(PAGE_LIMIT).and_then(|pages| pages.parse::<usize>().ok()) {
@@ -95,6 +89,6 @@ impl Findings {
     }
 }
 
-pub(super) fn kernel_setting(name: &str) -> Option<String> {
+fn kernel_setting(name: &str) -> Option<String> {
     Some(std::fs::read_to_string(Path::new(SETTINGS).join(name)).ok()?.trim().into())
 }

@@ -3,7 +3,6 @@
 
 mod etcd;
 mod host;
-mod network;
 mod reach;
 
 use std::fmt::Display;
@@ -26,8 +25,7 @@ pub struct Options {
     #[arg(value_name = "DIR")]
     lab: Option<PathBuf>,
     /// Every manager's address
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
-    #[arg(value_parser = catena_wire::parse_address)]
+    #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
     managers: Vec<SocketAddr>,
     #[command(flatten)]
     output: Output,
@@ -76,9 +74,6 @@ pub fn run(options: &Options, settings: &Settings) -> Result<()> {
         findings.fuse();
     }
     findings.limits();
-    if options.lab.is_none() {
-        findings.network(host::kernel_setting);
-    }
     let endpoints = Vec::from_iter(held.iter().filter_map(|(path, role)| findings.credentials(path, *role)));
     if let Some(endpoint) = endpoints.first() {
         findings.cluster(endpoint, &managers);
@@ -133,7 +128,6 @@ impl Findings {
         {
             Ok(Command::Storage(config)) => {
                 self.drives(&config.drives);
-                config.extra_ips.iter().for_each(|&ip| self.extra_address(ip));
                 (config.listen, config.credentials)
             }
             Ok(Command::Manager(config)) => {

@@ -43,9 +43,9 @@ fn each_slip_is_named_with_its_line_and_what_would_do() {
         ("[admin]\naccept-data-loss = true", "use one of managers, credentials"),
         (
             "managers = ['10.0.0.1']",
-            "`managers` cannot be \"10.0.0.1\" (invalid socket address syntax); it takes a list of HOST:PORT",
+            "`managers` cannot be \"10.0.0.1\" (invalid socket address syntax); it takes a list of IP:PORT",
         ),
-        ("managers = []", "`managers` takes a list of HOST:PORT"),
+        ("managers = []", "`managers` takes a list of IP:PORT"),
         ("[manager]\ncopies = 0", "`copies` cannot be \"0\" (0 is not in 1..=8)"),
         ("[meta]\nlisten = ['10.0.0.1:1']", "`listen` takes one IP:PORT"),
         ("[storage]\ndrive-gib = -1", "`drive-gib` cannot be \"-1\""),

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use catena_monitor::{HotFile, IncompleteFiles, Names};
+use catena_monitor::{HotFile, Names};
 use catena_types::ChainId;
 use catena_wire::conditions::Condition;
 use catena_wire::manager::{ANNOUNCE_INTERVAL, Health, Status};
@@ -63,11 +63,8 @@ pub struct Report {
     #[serde(flatten)]
     pub status: Status,
     pub hot_files: Vec<HotFile>,
-    incomplete_files: IncompleteFiles,
     /// Only while some chain serves nothing.
     files_at_risk: Option<FilesAtRisk>,
-    /// Only while some chain waits for `catena trust`: the files that wait with it.
-    files_in_doubt: Option<FilesAtRisk>,
 }
 
 /// The files with data on chains that serve nothing.
@@ -86,15 +83,12 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     if options.lost_files {
         let status = cluster.status()?;
         let print = |path: String| options.output.report(&path, &path);
-        return search(&cluster, &status, Sought::All(&status.abandoned), Duration::MAX, print)
+        return search(&cluster, &status, &status.abandoned, Duration::MAX, print)
             .map(|()| ExitCode::SUCCESS);
     }
     let mut report = Report::fetch(&cluster, &Names::new(cluster.endpoint.clone()))?;
     report.files_at_risk =
         (!report.status.unavailable.is_empty()).then(|| files_at_risk(&cluster, &report.status));
-    let unproven = Vec::from_iter(report.status.unproven.iter().map(|chain| chain.chain));
-    report.files_in_doubt =
-        (!unproven.is_empty()).then(|| gather(&cluster, &report.status, Sought::Unsettled(&unproven)));
     options.output.report(&report, render::report(&report, options))?;
     let is_failure = options.strict || report.health.affects_applications();
     Ok(if is_failure { exit_status(report.health).into() } else { ExitCode::SUCCESS })
@@ -143,34 +137,14 @@ impl Report {
         }
         runtime().block_on(names.learn(&status, NAMING_TIMEOUT));
         let (health, conditions) = (status.health(), status.conditions());
-        Ok(Self {
-            health,
-            conditions,
-            hot_files: names.hot_files(&status),
-            incomplete_files: names.incomplete_files(&status),
-            status,
-            files_at_risk: None,
-            files_in_doubt: None,
-        })
+        Ok(Self { health, conditions, hot_files: names.hot_files(&status), status, files_at_risk: None })
     }
 }
 
 pub fn files_at_risk(cluster: &Cluster, status: &Status) -> FilesAtRisk {
     let chains: Vec<_> = status.unavailable.iter().map(|chain| chain.chain).collect();
-    gather(cluster, status, Sought::All(&chains))
-}
-
-/// Which of the files with data on some chains a search is for.
-#[derive(Clone, Copy)]
-enum Sought<'a> {
-    All(&'a [ChainId]),
-    /// Those that the chains do not serve while they are unproven.
-    Unsettled(&'a [ChainId]),
-}
-
-fn gather(cluster: &Cluster, status: &Status, sought: Sought) -> FilesAtRisk {
     let (mut count, mut paths) = (0, Vec::new());
-    let outcome = search(cluster, status, sought, SEARCH_TIMEOUT, |path| {
+    let outcome = search(cluster, status, &chains, SEARCH_TIMEOUT, |path| {
         count += 1;
         paths.extend((paths.len() < MAX_PATHS).then_some(path));
         Ok(())
@@ -181,15 +155,14 @@ fn gather(cluster: &Cluster, status: &Status, sought: Sought) -> FilesAtRisk {
     }
 }
 
-/// Searches the namespace of every volume.
+/// Searches the namespace of every volume for the files with data on these chains.
 fn search(
     cluster: &Cluster,
     status: &Status,
-    sought: Sought,
+    chains: &[ChainId],
     limit: Duration,
     mut found: impl FnMut(String) -> Result<()>,
 ) -> Result<()> {
-    let (Sought::All(chains) | Sought::Unsettled(chains)) = sought;
     if chains.is_empty() {
         return Ok(());
     }
@@ -199,14 +172,8 @@ fn search(
         let mut page = Some(None);
         while let Some(after) = page {
             ensure!(began.elapsed() < limit, "the search takes more than {} s", limit.as_secs());
-            let (request, timeout) = match sought {
-                Sought::All(_) => (Request::FilesOnChains { chains: chains.into(), after }, TIMEOUT),
-                // After a power cut meta may be waiting too, and the operator needs the rest of the status.
-                Sought::Unsettled(_) => {
-                    (Request::UnsettledFiles { chains: chains.into(), after }, NAMING_TIMEOUT)
-                }
-            };
-            let reply = leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + timeout)??;
+            let request = Request::FilesOnChains { chains: chains.into(), after };
+            let reply = leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??;
             let Reply::FilesOnChains { paths, next } = reply else { bail!("the meta answered {reply:?}") };
             paths.iter().try_for_each(|path| found(VolumeId(volume as u16).show_path(path)))?;
             page = next.map(Some);

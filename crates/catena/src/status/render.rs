@@ -25,8 +25,6 @@ pub fn report(report: &Report, options: &Options) -> String {
         list("Under way", status.activities.iter().map(activity).collect()),
         list("Drives that need attention", troubled_drives(status)),
         report.files_at_risk.as_ref().map(|files| losses(status, files)).unwrap_or_default(),
-        report.files_in_doubt.as_ref().map(files_in_doubt).unwrap_or_default(),
-        incomplete_files(&report.incomplete_files),
         hot_files(&report.hot_files[..report.hot_files.len().min(HOT_FILES)]),
         volumes(status),
         match status.servers.len() {
@@ -40,16 +38,6 @@ pub fn report(report: &Report, options: &Options) -> String {
 
 pub fn losses(status: &Status, files: &FilesAtRisk) -> String {
     format!("{}\n\n{}", list("Chains that serve nothing", unavailable_chains(status)), files_at_risk(files))
-}
-
-fn incomplete_files(files: &catena_monitor::IncompleteFiles) -> String {
-    let mut lines = files.paths.clone();
-    let unnamed = files.count.saturating_sub(lines.len() as u64);
-    lines.extend((unnamed > 0).then(|| format!("{unnamed} not named here")));
-    let cure =
-        "These cannot be renamed. Write each again or delete it, or accept it as it is with 'sync FILE'.";
-    lines.extend((files.count > 0).then(|| cure.into()));
-    list("Files that lack a failed host's unsynced writes", lines)
 }
 
 /// One line, for beside a spinner.
@@ -210,20 +198,6 @@ fn files_at_risk(files: &FilesAtRisk) -> String {
             list(&title, paths.iter().map(|path| printable(path)).collect())
         }
         FilesAtRisk::Unknown { reason } => format!("The files at risk cannot be named now: {reason}"),
-    }
-}
-
-fn files_in_doubt(files: &FilesAtRisk) -> String {
-    match files {
-        FilesAtRisk::Known { count: 0, .. } => "No file is in doubt: all can be read.".into(),
-        FilesAtRisk::Known { count, paths } => {
-            let title = format!(
-                "{} in doubt, waiting for the missing drives or `catena trust`",
-                plural(*count, "file")
-            );
-            list(&title, paths.iter().map(|path| printable(path)).collect())
-        }
-        FilesAtRisk::Unknown { reason } => format!("The files in doubt cannot be named now: {reason}"),
     }
 }
 

@@ -167,7 +167,6 @@ pub fn whole_chunk(route: Route, chunk: ChunkId) -> Request {
         cached_version: None,
         verify: false,
         is_hot: false,
-        is_settled: false,
     })
 }
 

@@ -9,13 +9,12 @@ use catena_lab::Kind;
 use catena_types::heartbeat::Heartbeat;
 use catena_types::{Chain, ChunkId, ChunkState, FormatLevel, Patch, Refusal, Release, Version};
 use catena_wire::manager::{self, Admin, Drives, Manager, MetaServer};
-use catena_wire::meta::VolumeId;
 use catena_wire::storage::{Request, Response};
 use catena_wire::{Caller, Credentials, Endpoint, Error, LanePool, Role, Service};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
-use crate::cluster::{Cluster, TIMEOUT, chunk, eventually, first_write, read_replica, route, write_head};
+use crate::cluster::{Cluster, TIMEOUT, chunk, eventually, first_write, route};
 
 const PRECIOUS: &[u8] = b"a week of training";
 
@@ -236,15 +235,4 @@ fn a_client_can_neither_forward_down_a_chain_nor_change_one() {
     // It was only the credentials that were wrong with the forgery.
     forge_delete(&victim, Role::Server, chunk(0), victim.version);
     eventually("the tail obeys a server", || cluster.copies(chunk(0))[2].is_none());
-}
-
-#[test]
-fn a_client_can_neither_read_nor_write_a_volumes_log() {
-    let cluster = Cluster::up();
-    cluster.store(chunk(0), PRECIOUS);
-    let (chain, pack) = (cluster.chain(), ChunkId { inode: VolumeId(0).log_inode(), ..chunk(0) });
-    let head = chain.members[0];
-    let lane = &mut cluster.lane(Role::Client, head);
-    assert_eq!(write_head(lane, &chain, pack, b"forged"), Err(Refusal::Forbidden));
-    assert_eq!(read_replica(lane, route(&chain, head), pack), Err(Refusal::Forbidden));
 }

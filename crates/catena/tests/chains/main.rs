@@ -2,7 +2,6 @@
 
 mod checker;
 mod cluster;
-mod cut_through;
 mod faults;
 mod hung_drive;
 mod intruders;

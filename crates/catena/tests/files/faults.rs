@@ -137,8 +137,6 @@ fn pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta() {
     let (sender, dropped) = std::sync::mpsc::channel();
     reader.on_stale_pages(move |inode| _ = sender.send(inode));
     cluster.kill(Kind::Meta.node(0)).unwrap();
-    // They would extend the lease.
-    cluster.plan().nodes(Kind::Storage).into_iter().for_each(|node| cluster.kill(node).unwrap());
     assert_eq!(dropped.recv_timeout(std::time::Duration::from_secs(60)), Ok(file.inode));
 }
 
@@ -433,10 +431,6 @@ fn a_dead_hosts_unsynced_chunks_are_freed_although_their_server_was_frozen_durin
     // A write that was still on its way could land after the sweep.
     eventually("every chunk is stored", || chains.chunks_of(inode).len() == 4);
     drop(file);
-    // Meta ends a session only while a storage server answers.
-    let log = cluster.directory().logs().join("meta-0.log");
-    eventually("its session ends", || std::fs::read_to_string(&log).unwrap().contains("session has expired"));
-    assert_eq!(chains.chunks_of(inode).len(), 4);
 
     cluster.pause(server).unwrap();
     other.unlink(ROOT, b"unsynced").unwrap();

@@ -139,22 +139,6 @@ fn a_partitioned_lock_holder_neither_removes_nor_replaces_the_next_holders_file(
     });
     // The holder has no lease on the names now.
     assert_eq!(changes.map(|change| errno(change(&holder))), [Some(libc::EIO); 3]);
-    // A lock that another program on its host gets during a call does not count for that call.
-    next.lock(files[0][1].handle, Lock { kind: LockKind::Unlock, ..WHOLE_FILE }, false).unwrap();
-    let neighbour = File::open(&holder, names[0]);
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            std::thread::sleep(Duration::from_millis(600));
-            holder.lock(neighbour.handle, Lock { owner: 99, ..WHOLE_FILE }, true).unwrap();
-        });
-        let changes = AttributeChanges { size: Some(1), ..Default::default() };
-        assert_eq!(errno(holder.setattr(neighbour.inode, None, changes).map(drop)), Some(libc::EIO));
-    });
-    // Nor does it count for later calls, unless it is the former holder's own.
-    holder.lock(neighbour.handle, Lock { owner: 99, pid: WHOLE_FILE.pid + 1, ..WHOLE_FILE }, true).unwrap();
-    let changes = AttributeChanges { size: Some(1), ..Default::default() };
-    assert_eq!(errno(holder.setattr(neighbour.inode, None, changes).map(drop)), Some(libc::EIO));
-    neighbour.write(0, b"next");
     names.iter().for_each(|name| assert_eq!(File::open(&next, name).contents(), b"next"));
 }
 

@@ -15,7 +15,6 @@ mod late_changes;
 mod layouts;
 mod leases;
 mod locks;
-mod long_appends;
 mod mistakes;
 mod model;
 mod monitoring;

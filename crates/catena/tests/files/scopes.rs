@@ -170,16 +170,7 @@ fn is_allowed(lane: &mut Lane, request: &storage::Request, bytes: &[u8]) -> std:
 }
 
 fn whole(route: storage::Route, chunk: ChunkId) -> storage::Read {
-    storage::Read {
-        route,
-        chunk,
-        offset: 0,
-        length: 100,
-        cached_version: None,
-        verify: false,
-        is_hot: false,
-        is_settled: false,
-    }
+    storage::Read { route, chunk, offset: 0, length: 100, cached_version: None, verify: false, is_hot: false }
 }
 
 /// Sends the header of a write that replaces `chunk` with `payload`.
@@ -256,7 +247,7 @@ fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
             let read = whole(route, chunk);
             for request in [
                 storage::Request::Read(read),
-                storage::Request::ReadUnlessOverloaded { read, max_readers: 99, max_fellow_readers: None },
+                storage::Request::ReadUnlessOverloaded { read, max_readers: 99 },
             ] {
                 assert_eq!(is_allowed(&mut lane, &request, b"").unwrap(), volume > 0, "{request:?}");
             }
@@ -338,13 +329,11 @@ fn changes(inode: InodeId) -> Vec<Operation> {
             new_name: b"new".into(),
             mode: meta::RenameMode::Replace,
             requester: meta::Requester::ROOT,
-            renew_parent: false,
         },
         Operation::Graft { parent, name: b"new".into(), volume: VolumeId(9) },
         Operation::SetAttributes {
             inode,
             changes: meta::AttributeChanges { size: Some(0), ..Default::default() },
-            entry: None,
         },
         Operation::SetXattr { inode, name: name(), value: "x".into(), mode: meta::XattrMode::Any },
         Operation::RemoveXattr { inode, name: name() },
@@ -387,7 +376,6 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
             serial: Serial(1),
             bytes: "x".into(),
             direct_length: None,
-            offset: None,
         }];
         let join = meta::Join {
             client: session.client,

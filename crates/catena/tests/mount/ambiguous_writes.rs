@@ -174,6 +174,7 @@ fn ordinary_writers_meet_no_refusal() {
     });
 }
 
+/// The mount does not read the arguments of 32-bit system calls, so it asks for the call again.
 #[cfg(target_arch = "x86_64")]
 #[test]
 fn a_32_bit_append_overwrites_nothing() {

@@ -3,12 +3,10 @@
 //! An answer is whole blocks. Those that lie wholly inside the piece go straight to the destination; the
 //! one at either edge goes to scratch, and its wanted part is copied once it has been checked.
 
-use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
 
-use catena_bypass::copy::around_cache;
-use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, Check, Checks, ChunkId};
+use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, Checks, ChunkId};
 use catena_wire::storage::{Data, Read};
 
 use super::Outcome;
@@ -16,14 +14,6 @@ use super::Outcome;
 const BLOCK: usize = BLOCK_BYTES as usize;
 /// The most that is received before it is checked. It must fit the processor's second-level cache.
 const STEP_BYTES: usize = 256 << 10;
-/// See [`Body::receive_bounced`]. The source passes through the same cache.
-pub const BOUNCE_BYTES: usize = 128 << 10;
-/// See [`Buffer::skewed`] for what `malloc`'s own alignment would cost.
-const BOUNCE_ALIGNMENT_BYTES: usize = 4096;
-
-thread_local! {
-    static BOUNCE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; BOUNCE_BYTES + BOUNCE_ALIGNMENT_BYTES]);
-}
 
 pub enum Progress {
     Blocked,
@@ -44,24 +34,17 @@ pub struct Body {
     checked: usize,
 }
 
-/// Whether a header describes the bytes that were asked for.
-pub fn fits(read: &Read, data: &Data, checks: &Checks) -> bool {
-    let (offset, length) = read.span(data.chunk_length);
-    data.length == length
-        && (data.offset == offset || length == 0)
-        && data.chunk_length <= CHUNK_BYTES
-        && checks.count() == length.div_ceil(BLOCK_BYTES) as usize
-}
-
 impl Body {
     /// Returns `None` if `data` does not fit the request. Only one body at a time may `use_destination`; a competing
     /// attempt's body goes wholly to scratch.
     pub fn new(read: &Read, mut data: Data, use_destination: bool) -> Option<Self> {
         let (length, checks) = (data.length as usize, data.take_checks());
-        if !fits(read, &data, &checks) {
+        let (offset, expected) = read.span(data.chunk_length);
+        let fits = data.length == expected && (data.offset == offset || length == 0);
+        if !fits || data.chunk_length > CHUNK_BYTES || checks.count() != length.div_ceil(BLOCK) {
             return None;
         }
-        let start = ((read.offset % BLOCK_BYTES) as usize).min(length);
+        let start = ((read.offset - offset) as usize).min(length);
         let wanted = start..(start + read.length as usize).min(length);
         let whole_blocks = start.next_multiple_of(BLOCK)..if wanted.end == length {
             length
@@ -85,24 +68,8 @@ impl Body {
         self.data.wants_ack
     }
 
-    /// The bytes that have arrived, and those that have not.
-    pub fn progress(&self) -> (usize, usize) {
-        (self.received, self.data.length as usize - self.received)
-    }
-
-    pub fn fellow_readers(&self) -> u32 {
-        self.data.fellow_readers
-    }
-
     pub fn queue_depth(&self) -> u32 {
         self.data.queue_depth
-    }
-
-    /// The last block, if the piece ends inside it.
-    pub fn partly_wanted_block(&self) -> &[u8] {
-        let length = self.data.length as usize;
-        let bytes = if self.wanted.end < length { length - self.wanted.end / BLOCK * BLOCK } else { 0 };
-        &self.scratch[self.scratch.len() - bytes..]
     }
 
     /// Takes bytes from `source` until it gives none.
@@ -118,61 +85,22 @@ impl Body {
                 0 => return Ok(Progress::Blocked),
                 received => self.received += received,
             }
-            while let Some((block, check)) = self.next_block() {
-                if !check.matches(self.place(destination, block)) {
+            while self.checked < length && (self.checked + BLOCK).min(length) <= self.received {
+                let block = self.checked..(self.checked + BLOCK).min(length);
+                let first = self.data.offset / BLOCK_BYTES;
+                let check = self
+                    .checks
+                    .get(self.chunk, first, first + (block.start / BLOCK) as u32)
+                    .expect("the checks were counted");
+                self.checked = block.end;
+                // The three places meet at block boundaries, so one of them holds all of the block.
+                let places = self.places(destination, block);
+                if places.iter().any(|bytes| !bytes.is_empty() && !check.matches(bytes)) {
                     return Ok(Progress::Mismatch);
                 }
             }
         }
         Ok(Progress::Complete)
-    }
-
-    /// As [`Self::receive`], for a destination that is not in this core's cache, and would leave it before it is read. The
-    /// bytes are received and checked in a small buffer that stays there, and then [stored around it](catena_bypass::copy).
-    pub fn receive_bounced(
-        &mut self,
-        destination: &mut [u8],
-        mut source: impl FnMut(&mut [IoSliceMut<'_>]) -> io::Result<usize>,
-    ) -> io::Result<Progress> {
-        let length = self.data.length as usize;
-        BOUNCE_BUFFER.with_borrow_mut(|memory| {
-            let skipped = memory.as_ptr().align_offset(BOUNCE_ALIGNMENT_BYTES);
-            let buffer = &mut memory[skipped..];
-            while self.received < length {
-                // The start of a block waits in its final place, since other answers use the buffer meanwhile.
-                let (start, begun) = (self.checked, self.received - self.checked);
-                buffer[..begun].copy_from_slice(self.place(destination, start..self.received));
-                match source(&mut [IoSliceMut::new(&mut buffer[begun..BOUNCE_BYTES.min(length - start)])])? {
-                    0 => return Ok(Progress::Blocked),
-                    received => self.received += received,
-                }
-                let bounced = |range: &Range<usize>| &buffer[range.start - start..range.end - start];
-                while let Some((block, check)) = self.next_block() {
-                    let (bytes, place) = (bounced(&block), self.place(destination, block));
-                    if !check.matches(bytes) {
-                        return Ok(Progress::Mismatch);
-                    }
-                    assert_eq!(bytes.len(), place.len());
-                    // SAFETY: the slices are equally long, and one is exclusive.
-                    unsafe { around_cache(bytes.as_ptr(), place.as_mut_ptr(), bytes.len()) };
-                }
-                let rest = self.checked..self.received;
-                self.place(destination, rest.clone()).copy_from_slice(bounced(&rest));
-            }
-            Ok(Progress::Complete)
-        })
-    }
-
-    /// The next block that has arrived whole, which the caller must check.
-    fn next_block(&mut self) -> Option<(Range<usize>, Check)> {
-        let block = self.checked..(self.checked + BLOCK).min(self.data.length as usize);
-        if block.is_empty() || block.end > self.received {
-            return None;
-        }
-        let first = self.data.offset / BLOCK_BYTES;
-        let check = self.checks.get(self.chunk, first, first + (block.start / BLOCK) as u32);
-        self.checked = block.end;
-        Some((block, check.expect("the checks were counted")))
     }
 
     /// Completes the destination from scratch.
@@ -189,11 +117,6 @@ impl Body {
             bytes: end - start,
             chunk_length: self.data.chunk_length,
         }
-    }
-
-    /// Where a part of one block goes. The three places meet at block boundaries, so one of them holds it all.
-    fn place<'a>(&'a mut self, destination: &'a mut [u8], range: Range<usize>) -> &'a mut [u8] {
-        self.places(destination, range).into_iter().find(|place| !place.is_empty()).unwrap_or_default()
     }
 
     /// Where a range of the answer goes: before the direct part, in it, and after it.
@@ -231,7 +154,6 @@ mod tests {
             cached_version: None,
             verify: false,
             is_hot: false,
-            is_settled: false,
         }
     }
 
@@ -243,18 +165,10 @@ mod tests {
         (Data { chunk_length, offset, length, ..Data::default() }.with_checks(checks), bytes)
     }
 
-    fn feed(body: &mut Body, destination: &mut [u8], bytes: &[u8]) -> Progress {
-        feed_by(&[false], body, destination, bytes)
-    }
-
-    /// `bounces` says of each packet in turn whether it is bounced.
-    fn feed_by(bounces: &[bool], body: &mut Body, destination: &mut [u8], mut bytes: &[u8]) -> Progress {
-        let mut bounces = bounces.iter().cycle();
+    fn feed(body: &mut Body, destination: &mut [u8], mut bytes: &[u8]) -> Progress {
         loop {
             let mut packet = bytes.split_off(..bytes.len().min(20_011)).unwrap();
-            let source = |buffers: &mut [IoSliceMut<'_>]| packet.read_vectored(buffers);
-            let receive = if bounces.next() == Some(&true) { Body::receive_bounced } else { Body::receive };
-            match receive(body, destination, source).unwrap() {
+            match body.receive(destination, |buffers| packet.read_vectored(buffers)).unwrap() {
                 Progress::Blocked => assert!(!bytes.is_empty()),
                 progress => return progress,
             }
@@ -270,11 +184,10 @@ mod tests {
             let (chunk, read) = (&pattern[..chunk_length], request(offset, length));
             let expected = &chunk[offset.min(chunk_length)..(offset + length).min(chunk_length)];
             let (data, bytes) = answer(chunk, &read);
-            let ways = [&[false][..], &[true], &[true, false]];
-            for (use_destination, way) in [true, false].into_iter().flat_map(|it| ways.map(|way| (it, way))) {
+            for use_destination in [true, false] {
                 let mut destination = vec![0; length];
                 let mut body = Body::new(&read, data.clone(), use_destination).unwrap();
-                assert!(matches!(feed_by(way, &mut body, &mut destination, &bytes), Progress::Complete));
+                assert!(matches!(feed(&mut body, &mut destination, &bytes), Progress::Complete));
                 let Outcome::Filled { bytes: filled, .. } = body.deliver(&mut destination) else { panic!() };
                 assert!(destination[..filled] == *expected, "{offset}+{length} of {chunk_length}");
 
@@ -283,7 +196,7 @@ mod tests {
                     let Some(byte) = bytes.get_mut(flipped) else { continue };
                     *byte ^= 1;
                     let mut body = Body::new(&read, data.clone(), use_destination).unwrap();
-                    assert!(matches!(feed_by(way, &mut body, &mut destination, &bytes), Progress::Mismatch));
+                    assert!(matches!(feed(&mut body, &mut destination, &bytes), Progress::Mismatch));
                 }
             }
         }

@@ -27,8 +27,6 @@ pub enum Mood {
     /// Sends half of a different version, then freezes.
     FreezesMidStream,
     Slow(Duration),
-    /// Turns away every read that allows it.
-    Crowded,
     /// Sends a flipped bit, and admits it when asked to verify.
     Rotten,
     /// Sends a flipped bit unless asked to verify.
@@ -43,8 +41,6 @@ pub struct Drive {
     pub mood: Mood,
     pub reads: usize,
     pub verifying_reads: usize,
-    /// Where the last read came from.
-    pub last_lane: Option<SocketAddr>,
     pub other_readers: u32,
     pub writes: Vec<Write>,
 }
@@ -157,8 +153,8 @@ impl Handler<Manager> for Node {
         let mut world = self.world.lock();
         let since = match request {
             manager::Request::Table { since, .. } if !world.pages_are_late => since,
-            manager::Request::NewerChains(ids) => {
-                let pack = |(id, _): &(ChainId, _)| manager::PackedChain::new(&world.chains[id.0 as usize]);
+            manager::Request::Chains(ids) => {
+                let pack = |id: &ChainId| manager::PackedChain::new(&world.chains[id.0 as usize]);
                 return manager::Response::Chains(ids.iter().map(pack).collect());
             }
             manager::Request::ReportRelease(_) => return manager::Response::FormatLevel(Default::default()),
@@ -185,12 +181,7 @@ impl LaneHandler for Node {
         match request {
             Request::Ping => lane.send(&Response::Pong),
             Request::Read(read) => self.read(lane, read),
-            Request::ReadUnlessOverloaded { max_fellow_readers: Some(_), .. }
-                if self.mood() == Mood::Crowded =>
-            {
-                lane.send(&Response::Crowded)
-            }
-            Request::ReadUnlessOverloaded { read, max_readers, .. } => {
+            Request::ReadUnlessOverloaded { read, max_readers } => {
                 let readers = self.world.lock().drives[self.index].other_readers;
                 if readers > max_readers {
                     lane.send(&Response::Overloaded(readers))
@@ -210,18 +201,12 @@ impl LaneHandler for Node {
             // As the previous release does.
             Request::RecordPosition { .. } => lane.send(&Response::PositionRecorded),
             Request::Peer
-            | Request::PeerBytes
-            | Request::WriteEach(_)
-            | Request::ListEach { .. }
             | Request::Probe { .. }
             | Request::Ack
             | Request::ReadStored(_)
-            | Request::RecordNextGroup { .. }
             | Request::Positions(_)
             | Request::DrivePositions { .. }
             | Request::Inspect { .. }
-            | Request::ExtendLeases { .. }
-            | Request::RevokeTokens { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => {
                 unreachable!("clients do not ask that")
@@ -252,7 +237,6 @@ impl Node {
     fn read(&self, lane: &mut Lane, read: Read) -> io::Result<()> {
         let mut world = self.world.lock();
         world.drives[self.index].reads += 1;
-        world.drives[self.index].last_lane = Some(lane.peer().address);
         world.drives[self.index].verifying_reads += usize::from(read.verify);
         let found = world.chunks.get(&read.chunk).cloned();
         drop(world);

@@ -1,6 +1,5 @@
 //! The client against servers that freeze, stall, lie, refuse and vanish.
 
-mod ahead;
 mod cluster;
 mod placement;
 mod reads;

@@ -12,7 +12,6 @@
 mod backend;
 mod deferred;
 mod digests;
-mod page_cache_share;
 
 use std::io::ErrorKind::UnexpectedEof;
 use std::ops::Bound;
@@ -96,7 +95,6 @@ impl Index {
     /// error inside `Ok`.
     pub fn verify(file: &DiskFile, known_pages: &Arc<KnownPages>) -> Result<std::result::Result<(), Error>> {
         Self::prepare(file)?;
-        let _share = page_cache_share::PAGE_CACHE.take(file.stored_bytes()?.min(file.length()?));
         file.prefetch();
         // redb offers the check only as the first part of a repair, whose other parts would take twice as long again.
         let stop_when_verified = |repair: &mut RepairSession| {

@@ -15,7 +15,6 @@ mod planted;
 mod power;
 mod same_checksums;
 mod scale;
-mod small_appends;
 
 use std::cell::Cell;
 use std::path::Path;

@@ -5,10 +5,9 @@
 use std::time::Duration;
 
 use catena_chunk_client::{Arbiter, Relay};
-use catena_os::thread;
 use catena_wire::meta::{self, DoubtQuery, RelayedWrite, Reply, Request, Verdict, VolumeId};
+use catena_wire::runtime;
 use catena_wire::storage::{Response, Route};
-use catena_wire::task;
 use rustix::io::Errno;
 
 use super::{ChunkIo, StoredChunk};
@@ -37,11 +36,6 @@ impl Relay for ChunkIo {
 }
 
 impl Arbiter for ChunkIo {
-    fn is_settled(&self, query: DoubtQuery, is_wanted: &dyn Fn() -> bool) -> bool {
-        let (volume, request) = (VolumeId::of(query.chunk.inode), Request::CheckSettled(query));
-        matches!(self.ask_relay(volume, &request, false, is_wanted), Some(Ok(Reply::Done)))
-    }
-
     fn judge(&self, query: DoubtQuery, is_wanted: &dyn Fn() -> bool) -> Option<Verdict> {
         match self.ask_relay(VolumeId::of(query.chunk.inode), &Request::Judge(query), false, is_wanted)? {
             Ok(Reply::Verdict(verdict)) => Some(verdict),
@@ -78,7 +72,7 @@ impl ChunkIo {
                 }
                 Some(Ok(_)) => return Err(Error::unexpected_reply()),
                 Some(Err(error)) => return Err(error.into()),
-                None => thread::sleep(READ_RETRY_PAUSE),
+                None => std::thread::sleep(READ_RETRY_PAUSE),
             }
         }
     }
@@ -98,8 +92,8 @@ impl ChunkIo {
         });
         // The caller's `is_wanted` may block, so it runs outside the runtime.
         while is_wanted() {
-            let step = async { task::timeout(interrupt::POLL_INTERVAL, &mut exchange).await };
-            if let Ok(response) = task::block_on(step) {
+            let step = async { tokio::time::timeout(interrupt::POLL_INTERVAL, &mut exchange).await };
+            if let Ok(response) = runtime().block_on(step) {
                 return response;
             }
         }

@@ -16,8 +16,6 @@ pub(crate) struct StoredChunk {
     pub chain: ChainId,
     pub id: ChunkId,
     pub part: FilePart,
-    /// Reads may leave out a write that the chain has not acknowledged.
-    pub is_moving: bool,
     is_frozen: bool,
 }
 
@@ -78,7 +76,6 @@ impl FrozenChunks {
             chain: place.chain,
             id,
             part,
-            is_moving: false,
             is_frozen: place.generation < self.below || id.inode != file,
         }
     }

@@ -17,24 +17,20 @@ mod pattern;
 mod plan;
 mod read;
 mod store;
-mod stream;
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use catena_os::Mutex;
 use catena_types::{Buffer, Moment};
 use catena_wire::ThreadPool;
+use parking_lot::Mutex;
 
-use self::pattern::{FilePattern, HostPattern, Prediction, Read};
+use self::pattern::{FilePattern, HostPattern, Read};
 use self::plan::{Plan, Planner};
 use self::store::{LeaseId, Retention, Store};
-pub use self::stream::Stream;
 use crate::Handle;
-use crate::piece::CHUNK;
-use crate::read::loans::Loans;
 
 const PREFETCH_THREADS: usize = 32;
 const GROWTH_THREADS: usize = 4;
@@ -59,16 +55,8 @@ pub(crate) struct CachedRead {
     /// Not empty, and within the file.
     pub range: Range<u64>,
     pub read_kind: ReadKind,
-    pub destination: Destination,
-}
-
-/// Where a read's bytes go. Those that come from the cache must be copied into a buffer.
-#[derive(Clone, Copy)]
-pub(crate) enum Destination {
-    Parts,
-    Buffer,
-    /// A mount's reply. Other processes may want the same bytes.
-    Reply,
+    /// The caller has a buffer of its own, into which it must copy what the cache returns.
+    pub is_copied: bool,
 }
 
 pub(crate) struct DataCache {
@@ -84,9 +72,6 @@ pub(crate) struct DataCache {
 pub(crate) struct FileData {
     lease: Option<Leased>,
     pattern: FilePattern,
-    pub loans: Loans,
-    /// All that has ever been lent. More than the file's size shows that it is being read again.
-    lent_bytes: u64,
 }
 
 /// Owns the extents that were fetched under one lease, and removes them when it is dropped.
@@ -105,7 +90,6 @@ impl Drop for Leased {
 impl FileData {
     /// Frees the file's bytes. Call it when the file's mode ends.
     pub fn clear(&mut self) {
-        self.loans.revoke();
         self.lease = None;
     }
 
@@ -164,10 +148,6 @@ impl DataCache {
         self.with(|_, host| file.pattern.record_finished(closed, now, host));
     }
 
-    pub fn has_runs_ending_after(&self, moment: Moment) -> bool {
-        self.with(|_, host| host.runs_end_at > moment)
-    }
-
     fn plan(
         &self,
         pattern: &mut FilePattern,
@@ -177,16 +157,14 @@ impl DataCache {
     ) -> (Plan, Retention) {
         self.with(|store, host| {
             let prediction = pattern.observe(read, host);
-            let retention = retention_of(wanted.read_kind, &prediction);
-            let is_copy_wasted = match wanted.destination {
-                Destination::Parts => false,
-                Destination::Buffer => true,
-                Destination::Reply => {
-                    retention == Retention::IfCheap && !store.keeps_cheaply(CHUNK as usize, true, read.now)
-                }
+            let retention = match wanted.read_kind {
+                ReadKind::Direct => Retention::Never,
+                _ if prediction.is_followed => Retention::Urgent,
+                _ if prediction.repeats_a_load => Retention::IfRoom,
+                _ => Retention::IfCheap,
             };
-            let may_bypass = retention == Retention::Never
-                || (is_copy_wasted && read.range.end - read.range.start >= MIN_UNCOPIED_BYTES);
+            let is_large_copy = wanted.is_copied && read.range.end - read.range.start >= MIN_UNCOPIED_BYTES;
+            let may_bypass = retention == Retention::Never || is_large_copy;
             (Planner { store, lease, read, prediction: &prediction }.plan(pattern, may_bypass), retention)
         })
     }
@@ -199,14 +177,5 @@ impl DataCache {
         let _garbage = std::mem::take(&mut store.garbage);
         drop(shared);
         outcome
-    }
-}
-
-fn retention_of(read_kind: ReadKind, prediction: &Prediction) -> Retention {
-    match read_kind {
-        ReadKind::Direct => Retention::Never,
-        _ if prediction.is_followed => Retention::Urgent,
-        _ if prediction.repeats_a_load => Retention::IfRoom,
-        _ => Retention::IfCheap,
     }
 }

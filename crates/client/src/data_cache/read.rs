@@ -8,7 +8,7 @@ use catena_types::{Buffer, Moment, has_spare_cores};
 use super::extent::Extent;
 use super::pattern::Read;
 use super::plan::Plan;
-use super::store::{LeaseId, Retention};
+use super::store::LeaseId;
 use super::{CachedRead, DataCache};
 use crate::Result;
 use crate::chunk_io::{ChunkIo, StoredChunk};
@@ -25,23 +25,9 @@ impl DataCache {
         wanted: &CachedRead,
     ) -> Result<Option<Vec<Bytes>>> {
         let State { data, lease_generation, attributes, .. } = &mut **state;
-        let lease = data.lease_id(self, *lease_generation);
+        let (lease, range) = (data.lease_id(self, *lease_generation), &wanted.range);
         let read = Read::new(wanted, attributes.size, Moment::now(), has_spare_cores());
-        let read = Read { is_in_a_crowd: io.chunks.is_in_a_crowd(read.now), ..read };
-        let (plan, retention) = self.plan(&mut data.pattern, lease, wanted, &read);
-        self.follow(io, state, lease, &read, plan, retention)
-    }
-
-    pub(super) fn follow(
-        self: &Arc<Self>,
-        io: &Arc<ChunkIo>,
-        state: &mut Guard<'_>,
-        lease: LeaseId,
-        read: &Read,
-        Plan { sources, prefetches }: Plan,
-        retention: Retention,
-    ) -> Result<Option<Vec<Bytes>>> {
-        let range = &read.range;
+        let (Plan { sources, prefetches }, retention) = self.plan(&mut data.pattern, lease, wanted, &read);
         if sources.is_empty() && prefetches.is_empty() {
             return Ok(None);
         }
@@ -61,11 +47,6 @@ impl DataCache {
             });
             Ok(parts?.filter(|parts| !parts.is_empty()))
         })
-    }
-
-    /// Whether `bytes` more would be kept, without evicting any or delaying their reader.
-    pub fn has_cheap_room(&self, bytes: usize) -> bool {
-        self.with(|store, _| store.keeps_cheaply(bytes, false, Moment::now()))
     }
 
     /// The fetch is given up if the extent is evicted first, so a chain that is down does not keep threads and buffers.

@@ -5,7 +5,7 @@
 //! cookie that the directory had when it began, so it ends however fast names are added or renamed.
 
 use catena_types::InodeId;
-use catena_wire::meta::{self, Entry, FIRST_COOKIE, Kind, Listing, Operation, Reply, TreeEntry, TreePage};
+use catena_wire::meta::{Entry, FIRST_COOKIE, Kind, Listing, Operation, Reply};
 
 use crate::session::Session;
 use crate::{Error, Result};
@@ -34,15 +34,15 @@ pub(crate) struct DirectoryCursor {
 struct Page {
     after: u64,
     listing: Listing,
-    is_from_meta: bool,
 }
 
 impl Page {
     /// `last_cookie` is where the listing stops, unless this is its first page.
     fn fetch(session: &Session, directory: InodeId, after: u64, last_cookie: Option<u64>) -> Result<Self> {
-        let leased = session.list_in_tree(directory, after, PAGE_ENTRIES);
-        let is_from_meta = leased.is_none();
-        let mut listing = leased.map_or_else(|| ask_meta(session, directory, after), Ok)?;
+        let operation = Operation::List { directory, after, limit: PAGE_ENTRIES };
+        let Reply::Listing(mut listing) = session.call(operation)? else {
+            return Err(Error::unexpected_reply());
+        };
         if let Some(last_cookie) = last_cookie {
             listing.is_last_page |= listing.entries.last().is_some_and(|entry| entry.cookie >= last_cookie);
             listing.entries.retain(|entry| entry.cookie <= last_cookie);
@@ -56,7 +56,7 @@ impl Page {
             cookie,
         });
         listing.entries.splice(..0, dots.into_iter().filter(|dot| dot.cookie > after));
-        Ok(Self { after, listing, is_from_meta })
+        Ok(Self { after, listing })
     }
 
     /// `None` if the entries after `offset` are not in this page.
@@ -67,26 +67,6 @@ impl Page {
     }
 }
 
-fn ask_meta(session: &Session, directory: InodeId, after: u64) -> Result<Listing> {
-    let reply = match session.call(Operation::ListPage { directory, after }) {
-        // The leader is of protocol version 8, or shows this client only some of the entries.
-        Err(error) if error.is_unsupported() || error.is(meta::Error::Forbidden) => {
-            session.call(Operation::List { directory, after, limit: PAGE_ENTRIES })
-        }
-        reply => reply,
-    };
-    match reply? {
-        Reply::Listing(listing) => Ok(listing),
-        Reply::TreePage(TreePage { parent, newest_cookie, entries, next, .. }) => {
-            let entries =
-                Option::from_iter(TreeEntry::all(&entries).map(|entry| Some(Entry::from(entry?.1))));
-            let entries = entries.ok_or_else(Error::unexpected_reply)?;
-            Ok(Listing { parent, entries, is_last_page: next.is_none(), newest_cookie })
-        }
-        _ => Err(Error::unexpected_reply()),
-    }
-}
-
 impl DirectoryCursor {
     pub fn new(last_cookie: Option<u64>) -> Self {
         Self { last_cookie, page: None }
@@ -94,10 +74,6 @@ impl DirectoryCursor {
 
     pub fn last_cookie(&self) -> Option<u64> {
         self.last_cookie
-    }
-
-    pub fn has_asked_meta(&self) -> bool {
-        self.page.as_ref().is_some_and(|page| page.is_from_meta)
     }
 
     /// As [`Client::readdir`](crate::Client::readdir).

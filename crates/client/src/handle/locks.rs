@@ -7,13 +7,12 @@
 //! all of the owner's ranges except those of other handles. If such an unlock was sent between a lock request and its
 //! reply, the lock is requested again.
 
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
+use std::thread::ThreadId;
 use std::time::Duration;
 
-use catena_os::collections::{HashMap, HashSet};
-use catena_os::thread::ThreadId;
 use catena_types::Moment;
-use catena_types::sabotage::Bug;
 use catena_wire::meta::{self, LockKind};
 
 use super::Handle;
@@ -83,8 +82,6 @@ pub(crate) struct HeldLocks {
     pub unlocking: Vec<Holder>,
     /// For each handle with locks: when a descriptor of it, which may have been the last, was closed.
     flushed: HashMap<Handle, Moment>,
-    /// The process that was last granted a lock through each handle.
-    processes: HashMap<Handle, u32>,
     /// The handles whose last close has been reported, until their unlocks begin.
     releasing: Vec<Handle>,
     /// How many callers are asking meta again for each lock.
@@ -156,13 +153,7 @@ impl HeldLocks {
         self.holders.values().flat_map(|holding| holding.handles.keys().copied())
     }
 
-    /// Whether the process that had a lock through this handle holds one now, through any.
-    pub fn has_locked_again(&self, handle: Handle) -> bool {
-        let former = self.processes.get(&handle);
-        self.processes.iter().any(|(&other, process)| Some(process) == former && self.is_used_by(other))
-    }
-
-    pub fn is_used_by(&self, handle: Handle) -> bool {
+    fn is_used_by(&self, handle: Handle) -> bool {
         self.holders.values().any(|holding| holding.handles.get(&handle).is_some_and(|it| !it.is_empty()))
     }
 
@@ -240,19 +231,12 @@ impl HeldLocks {
     pub fn before_asking(&mut self, handle: Handle, lock: &Lock) {
         let holding = self.holding(lock);
         holding.handles.entry(handle).or_default();
-        if lock.kind == LockKind::Unlock
-            || lock.family == LockFamily::Flock && Bug::RepeatedFlockForgotten.is_on()
-        {
+        if lock.kind == LockKind::Unlock {
             holding.subtract(lock);
         }
     }
 
     pub fn granted(&mut self, handle: Handle, lock: &Lock) {
-        if self.processes.len() == self.processes.capacity() {
-            let known = HashSet::from_iter(self.handles());
-            self.processes.retain(|other, _| known.contains(other));
-        }
-        self.processes.insert(handle, lock.pid);
         self.has_locked_a_part = self.has_locked_a_part()
             || (lock.kind == LockKind::Write && (lock.start, lock.end) != (0, u64::MAX));
         let holding = self.holding(lock);

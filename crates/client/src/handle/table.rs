@@ -1,13 +1,13 @@
 //! The table of open handles.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
-use catena_os::collections::HashMap;
-use catena_os::{Mutex, RwLock};
 use catena_recovery::RecoveryTable;
 use catena_types::InodeId;
 use catena_wire::meta::{Kind, Serial};
+use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use super::cursor::{DirectoryCursor, DirectoryEntry};
@@ -16,7 +16,7 @@ use super::{Handle, OpenOptions};
 use crate::inode::{Guard, Inode, State};
 use crate::recovery::{
     Saved, SavedAppender, SavedError, SavedExecutor, SavedFollower, SavedHandle, SavedHandleLimit,
-    SavedKnownLoss, SavedToldErrors, warn_if_unsaved,
+    SavedKnownLoss, warn_if_unsaved,
 };
 use crate::{Error, Result};
 
@@ -33,7 +33,6 @@ pub(crate) struct OpenFile {
     /// The latest loss of any host's writes that the handle need not report.
     pub known_loss: Mutex<Serial>,
     saved_known_loss: Mutex<Option<Saved<SavedKnownLoss>>>,
-    told_errors: Mutex<Option<Saved<SavedToldErrors>>>,
     appender: Mutex<Option<Saved<SavedAppender>>>,
     follower: Mutex<Option<Saved<SavedFollower>>>,
     executor: Mutex<Option<Saved<SavedExecutor>>>,
@@ -55,7 +54,6 @@ impl OpenFile {
             errors_at_open,
             known_loss: Mutex::default(),
             saved_known_loss: Mutex::default(),
-            told_errors: Mutex::default(),
             appender: Mutex::default(),
             follower: Mutex::default(),
             executor: Mutex::default(),
@@ -97,13 +95,11 @@ impl OpenFile {
         }
     }
 
-    /// As [`Client::readdir`](crate::Client::readdir). Returns whether the entries came from meta.
-    pub fn list(&self, offset: u64, accept: impl FnMut(DirectoryEntry<'_>) -> bool) -> Result<bool> {
+    /// As [`Client::readdir`](crate::Client::readdir).
+    pub fn list(&self, offset: u64, accept: impl FnMut(DirectoryEntry<'_>) -> bool) -> Result<()> {
         let mut cursor = self.cursor.lock();
         let outcome = cursor.read(&self.inode.session, self.inode.id, offset, accept);
-        self.save(|saved| saved.last_cookie = cursor.last_cookie())
-            .and(outcome)
-            .map(|()| cursor.has_asked_meta())
+        self.save(|saved| saved.last_cookie = cursor.last_cookie()).and(outcome)
     }
 
     fn save(&self, edit: impl FnOnce(&mut SavedHandle)) -> Result<()> {
@@ -136,16 +132,6 @@ impl OpenFile {
 
     pub fn check_writes(&self, state: &State) -> Result<()> {
         state.errors.check_writes_since(&self.errors_at_open)
-    }
-
-    /// As [`Self::check_writes`], but lost appends count only until [an append has failed](HandleTable::record_told).
-    pub fn check_appends(&self, state: &State) -> Result<()> {
-        let told = self.told_errors.lock().as_ref().map_or(self.errors_at_open, |saved| saved.counts);
-        state.errors.check_appends_since(&self.errors_at_open, &told)
-    }
-
-    pub fn check_change(&self, state: &State, is_append: bool) -> Result<()> {
-        if is_append { self.check_appends(state) } else { self.check_writes(state) }
     }
 
     /// For sync and close: also fails with an error that no sync has reported yet.
@@ -196,10 +182,6 @@ impl HandleTable {
         self.open.read().values().cloned().collect()
     }
 
-    pub fn count(&self) -> usize {
-        self.open.read().len()
-    }
-
     /// Each open handle, with its inode and its options.
     pub fn list(&self) -> Vec<(Handle, InodeId, OpenOptions)> {
         self.open.read().iter().map(|(&handle, file)| (handle, file.inode.id, file.options)).collect()
@@ -242,7 +224,7 @@ impl HandleTable {
         *file.saved.lock() = None;
         let mut state = file.inode.state.lock();
         if file.appender.lock().take().is_some() {
-            state.interests.appending_handles -= 1;
+            state.appenders.record_closed();
         }
         if file.follower.lock().take().is_some() {
             state.following.record_closed();
@@ -260,7 +242,7 @@ impl HandleTable {
     pub fn restore_appender(&self, saved: Saved<SavedAppender>) {
         if let Ok(file) = self.get(Handle(saved.0)) {
             *file.appender.lock() = Some(saved);
-            file.inode.state.lock().interests.appending_handles += 1;
+            file.inode.state.lock().appenders.restore();
         }
     }
 
@@ -304,21 +286,6 @@ impl HandleTable {
         if let Ok(file) = self.get(Handle(saved.handle)) {
             *file.known_loss.lock() = saved.loss;
             *file.saved_known_loss.lock() = Some(saved);
-        }
-    }
-
-    /// For an append that is about to fail, so that its program knows of a gap in its records.
-    pub fn record_told(&self, file: &OpenFile) {
-        let state = file.inode.state.lock();
-        if state.errors.has_failed_since(&file.errors_at_open) {
-            let saved = SavedToldErrors { handle: file.handle.0, counts: state.errors.counts() };
-            warn_if_unsaved(Saved::set(&mut file.told_errors.lock(), &self.recovery, saved));
-        }
-    }
-
-    pub fn restore_told(&self, saved: Saved<SavedToldErrors>) {
-        if let Ok(file) = self.get(Handle(saved.handle)) {
-            *file.told_errors.lock() = Some(saved);
         }
     }
 

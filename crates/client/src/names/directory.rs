@@ -5,9 +5,6 @@ use catena_wire::meta::Kind;
 
 use crate::{Client, DirectoryEntry, Handle, OpenOptions, Result};
 
-/// A program that lists a directory is likely to use much of it.
-const MISSES_PER_LISTING: usize = 3;
-
 impl Client {
     /// Close the handle with [`Client::release`].
     pub fn opendir(&self, inode: InodeId) -> Result<Handle> {
@@ -21,10 +18,6 @@ impl Client {
         offset: u64,
         accept: impl FnMut(DirectoryEntry<'_>) -> bool,
     ) -> Result<()> {
-        let directory = self.core.handles.get(handle)?;
-        if directory.list(offset, accept)? && offset == 0 && !directory.inode.state.lock().is_immutable {
-            self.core.count_misses(&directory.inode, MISSES_PER_LISTING);
-        }
-        Ok(())
+        self.core.handles.get(handle)?.list(offset, accept)
     }
 }

@@ -4,8 +4,5 @@ pub(crate) mod directory;
 pub(crate) mod filter;
 mod namespace;
 pub(crate) mod prefetch;
-mod searches;
 mod snapshots;
-pub(crate) mod tree_lease;
-pub(crate) mod tree_pages;
 pub(crate) mod view_cache;

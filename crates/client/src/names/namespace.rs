@@ -122,15 +122,14 @@ impl Client {
     pub fn link(&self, inode: InodeId, parent: InodeId, name: &[u8]) -> Result<Attributes> {
         check_same_volume(inode, parent)?;
         let target = self.core.inode(inode)?;
-        self.core.prepare_to_publish(&target, name)?;
+        self.core.prepare_to_publish(&target)?;
         let releases = self
             .core
             .release_early(&target, true, false)
             .into_iter()
             .chain(self.core.release_directory_early(parent));
         let operation = Operation::Link { inode, parent, name: name.to_vec() };
-        let found = self.core.call_for_entry(&target.session, releases.collect(), operation, parent, name);
-        let found = found.inspect_err(warn_if_incomplete(name))?;
+        let found = self.core.call_for_entry(&target.session, releases.collect(), operation, parent, name)?;
         // As in a lookup, the kernel adopts the size. The link has been made, so a failure here is not the call's.
         let is_followed = target.state.lock().following.handles > 0;
         Ok(is_followed.then(|| self.getattr(inode).ok()).flatten().unwrap_or(found.1))
@@ -202,52 +201,15 @@ impl Client {
         releases.extend(
             [parent, new_parent].into_iter().filter_map(|parent| core.release_directory_early(parent)),
         );
-        // The kernel checks the directory's permissions again before the next file is written there.
-        let renew_parent = releases.iter().any(|release| release.inode == new_parent);
-        let operation = Operation::Rename {
-            parent,
-            name: name.to_vec(),
-            new_parent,
-            new_name: new_name.to_vec(),
-            mode,
-            requester: by,
-            renew_parent,
-        };
-        let session = core.session(VolumeId::of(parent))?;
-        let answer =
-            session.call_checking(releases, operation, check).inspect_err(warn_if_incomplete(name))?;
-        if let (Reply::Created(renamed), ticket) = answer {
-            core.apply_parent_info(
-                &core.inodes.get_or_insert(new_parent, &session),
-                new_name,
-                &renamed,
-                ticket.sent,
-            );
-        }
-        Ok(())
+        let (name, new_name) = (name.to_vec(), new_name.to_vec());
+        let operation = Operation::Rename { parent, name, new_parent, new_name, mode, requester: by };
+        core.session(VolumeId::of(parent))?.call_checking(releases, operation, check).map(drop)
     }
 
     /// Makes the root of another volume appear under a new name, for good.
     pub fn graft(&self, parent: InodeId, name: &[u8], volume: VolumeId) -> Result<()> {
         let session = self.core.session(VolumeId::of(parent))?;
         session.call(Operation::Graft { parent, name: name.to_vec(), volume }).map(drop)
-    }
-}
-
-/// The program sees only `EIO`, from which nobody could guess the cure.
-fn warn_of_refusal(name: &[u8], cause: &dyn std::fmt::Display) {
-    tracing::warn!(
-        "cannot rename or link '{}', because writes to it were lost ({cause}); write it again, or run 'sync FILE' \
-         once to accept it as it is",
-        name.escape_ascii()
-    );
-}
-
-fn warn_if_incomplete(name: &[u8]) -> impl Fn(&Error) {
-    move |error| {
-        if error.is(meta::Error::DroppedWrites) {
-            warn_of_refusal(name, &"a host failed before it had synced them");
-        }
     }
 }
 
@@ -279,16 +241,10 @@ impl Core {
         if let Some(found) = self.lookup_cached(parent, name) {
             return Ok(found);
         }
-        if name == b"." && parent == VolumeId::of(parent).root() {
-            return self.root_of(VolumeId::of(parent));
-        }
         if let Some(volume) = self.inodes.graft(parent, name) {
             return self.root_of(volume);
         }
         let directory = self.inode(parent)?;
-        if let Some(found) = self.lookup_in_tree(&directory, name)? {
-            return Ok(found);
-        }
         let state = directory.state.lock();
         let is_ruled_out_by_filter = || {
             state.knows_contents()
@@ -298,7 +254,7 @@ impl Core {
             return Err(meta::Error::NotFound.into());
         }
         let (lease_generation, is_immutable) = (state.lease_generation, state.is_immutable);
-        let operation = if is_immutable || directory.session.tree.read().is_fetching(parent) {
+        let operation = if is_immutable {
             Operation::Lookup { parent, name: name.to_vec(), want: Want::Name }
         } else {
             state.prefetcher.lookup_operation(parent, name, Moment::now())
@@ -307,18 +263,11 @@ impl Core {
         if is_immutable && let Some(found) = self.lookup_in_pages(&directory, name)? {
             return Ok(found);
         }
-        let found = self.call_for_entry(&directory.session, Vec::new(), operation, parent, name);
-        match &found {
-            Ok(_) if !is_immutable => {
-                let prefetched = std::mem::take(&mut directory.state.lock().prefetcher.last_count);
-                self.count_misses(&directory, 1 + prefetched as usize);
+        self.call_for_entry(&directory.session, Vec::new(), operation, parent, name).inspect_err(|error| {
+            if error.is(meta::Error::NotFound) {
+                directory.state.lock().record_absent(name, lease_generation);
             }
-            Err(error) if error.is(meta::Error::NotFound) => {
-                directory.state.lock().record_absent(name, lease_generation)
-            }
-            _ => {}
-        }
-        found
+        })
     }
 
     fn lookup_cached(&self, parent: InodeId, name: &[u8]) -> Option<Found> {
@@ -331,9 +280,6 @@ impl Core {
     }
 
     fn root_of(self: &Arc<Self>, volume: VolumeId) -> Result<Found> {
-        if let Some(found) = self.leased_directory(volume.root()) {
-            return Ok(found);
-        }
         let root = self.inode(volume.root())?;
         let attributes = Attributes::new(root.id, &self.status(&root)?);
         Ok((root, attributes))
@@ -434,7 +380,7 @@ impl Core {
                 Err(error) => return Err(error),
             };
             let mut state = inode.state.lock();
-            self.check_no_lost_lock(&mut state, None)?;
+            self.check_no_lost_lock(&mut state)?;
             if state.locks.holds_any() {
                 locked.push((inode.clone(), state.errors.counts()));
             }
@@ -445,17 +391,17 @@ impl Core {
     }
 
     /// Programs publish a finished file by giving it a new name. So this client's writes must be durable first, and
-    /// none but appends may have been dropped. Meta sees to the other clients' writes.
-    fn prepare_to_publish(self: &Arc<Self>, inode: &Arc<Inode>, name: &[u8]) -> Result<()> {
+    /// none may have been dropped. Meta sees to the other clients' writes.
+    fn prepare_to_publish(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
         let mut state = inode.state.lock();
         let errors = state.errors.counts();
         self.committing(inode, &mut state, Self::sync)?;
-        state.errors.check_publishable_since(&errors).inspect_err(|error| warn_of_refusal(name, error))
+        state.errors.check_safe_since(&errors)
     }
 
     fn prepare_to_move(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Option<Release>> {
         let (inode, _) = self.lookup(parent, name)?;
-        self.prepare_to_publish(&inode, name)?;
+        self.prepare_to_publish(&inode)?;
         let is_directory = inode.state.lock().is_directory();
         Ok(self.release_early(&inode, true, is_directory))
     }

@@ -31,8 +31,6 @@ pub(crate) struct Prefetcher {
     scan_cursor: u64,
     /// The entries fetched since the scan last reached the directory's end.
     scanned: u32,
-    /// The entries that came with the last lookup.
-    pub last_count: u32,
 }
 
 impl Prefetcher {
@@ -51,7 +49,6 @@ impl Prefetcher {
 
     pub fn record(&mut self, found: &Found, now: Moment) {
         let count = found.following.len() as u32;
-        self.last_count = count;
         let in_order = if found.scan_cursor.is_some() { 0 } else { count };
         self.out_of_order = if in_order > 0 { 0 } else { self.out_of_order_at(now).saturating_add(1) };
         (self.expected, self.ahead, self.answered) = (found.next, MAX_AHEAD.min(2 * in_order), now);

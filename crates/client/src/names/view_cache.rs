@@ -7,16 +7,15 @@
 //! A restore of the metadata can undo a snapshot, after which its chunks may change. So the pages are used only while
 //! the session is valid, and only until it next joins a leader.
 
+use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use catena_os::collections::HashMap;
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{self, InodeInfo, Operation, PagedView, Reply, Serial, ViewPage};
+use catena_wire::meta::{self, InodeInfo, MAX_NAME_BYTES, Operation, PagedView, Reply, Serial, ViewPage};
 
-use super::tree_pages::is_ordinary;
 use crate::client::Core;
 use crate::inode::{Inode, State};
 use crate::session::Session;
@@ -73,8 +72,12 @@ impl ViewCache {
     /// `None` if only meta knows.
     fn find(&self, directory: InodeId, name: &[u8]) -> Option<Result<InodeId>> {
         let Some(&position) = self.by_name.get(&self.key(directory, name)) else {
+            let is_ordinary = name.len() <= MAX_NAME_BYTES
+                && !matches!(name, b"" | b"." | b"..")
+                && !name.contains(&b'/')
+                && !name.contains(&0);
             let is_complete = self.directories.get(&directory)?.next.is_none();
-            return (is_ordinary(name) && is_complete).then(|| Err(meta::Error::NotFound.into()));
+            return (is_ordinary && is_complete).then(|| Err(meta::Error::NotFound.into()));
         };
         let (parent, entry) = self.at(position)?;
         (parent == directory && entry.name == name).then_some(Ok(entry.inode))

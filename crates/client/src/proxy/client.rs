@@ -10,13 +10,12 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use catena_types::{InodeId, Moment};
+use catena_types::InodeId;
 use catena_wire::close_at_fork;
 use catena_wire::meta::Serial;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
-use super::borrowed::{Borrowed, Terms};
 use super::copy::copy_non_temporal;
 use super::message::{Channel, FileId, Reply, Request};
 use super::window::{WINDOW_BYTES, Window};
@@ -40,7 +39,7 @@ pub struct ProxyClient {
     /// `None` once it is closed. A connection keeps open the files that were opened through it, so all are kept.
     idle: Mutex<Option<Vec<Connection>>>,
     /// Each with its [known loss](crate::Client::known_loss).
-    files: Mutex<HashMap<Handle, (FileId, Serial, Borrowed)>>,
+    files: Mutex<HashMap<Handle, (FileId, Serial)>>,
 }
 
 struct Connection {
@@ -67,7 +66,6 @@ impl ProxyClient {
     /// Closes every file. Later calls fail.
     pub fn close(&self) {
         self.idle.lock().take();
-        self.files.lock().values_mut().for_each(|file| file.2 = Borrowed::default());
     }
 
     /// As [`Reader::read`], but the bytes bypass the processor's cache. That costs less CPU if the caller reads more
@@ -80,38 +78,10 @@ impl ProxyClient {
         if into.len() > WINDOW_BYTES {
             return Err(Errno::INVAL.into());
         }
-        let (file, length) = (self.file(handle)?, into.len() as u32);
-        let Err(ahead) = self.files.lock().get_mut(&handle).ok_or(Errno::BADF)?.2.read(offset, into) else {
-            return Ok(into.len());
-        };
-        if ahead > 0 {
-            match self.borrow(handle, &Request::Borrow { file, offset, length, ahead }, offset, into) {
-                // The proxy is of the previous release.
-                Err(error) if error.is_errno(Errno::OPNOTSUPP) => {}
-                outcome => return outcome,
-            }
-        }
-        let request = Request::Read { file, offset, length };
+        let request = Request::Read { file: self.file(handle)?, offset, length: into.len() as u32 };
         self.call(&request, |reply, connection| {
             connection.copy_bytes(reply, into, copy).ok_or_else(unexpected_reply)
         })
-    }
-
-    fn borrow(&self, handle: Handle, request: &Request, offset: u64, into: &mut [u8]) -> Result<usize> {
-        let asked_at = Moment::now();
-        let mut take = |reply, connection: &mut Connection| {
-            let Reply::Lent { length, microseconds, revocations: count } = reply else {
-                return connection.copy_bytes(reply, into, <[u8]>::copy_from_slice);
-            };
-            let (window, lasts) = (connection.window()?, Duration::from_micros(microseconds));
-            let terms = Terms { asked_at, lasts, revocations: window.revocations().clone(), count };
-            let bytes = window.bytes().get(..length as usize)?;
-            if let Some((.., borrowed)) = self.files.lock().get_mut(&handle) {
-                borrowed.keep(offset, bytes, terms);
-            }
-            io::Read::read(&mut &*bytes, into).ok()
-        };
-        self.call(request, |reply, connection| take(reply, connection).ok_or_else(unexpected_reply))
     }
 
     /// A new proxy answers `ETIMEDOUT` if it cannot reach the cluster. For a process that has connected before, that is
@@ -217,7 +187,7 @@ impl ProxyClient {
     }
 
     fn file(&self, handle: Handle) -> Result<FileId> {
-        self.files.lock().get(&handle).map(|&(file, ..)| file).ok_or(Errno::BADF.into())
+        self.files.lock().get(&handle).map(|&(file, _)| file).ok_or(Errno::BADF.into())
     }
 
     fn attributes(&self, request: &Request) -> Result<Attributes> {
@@ -229,17 +199,13 @@ impl ProxyClient {
 }
 
 impl Connection {
-    fn window(&mut self) -> Option<&mut Window> {
+    fn copy_bytes(&mut self, reply: Reply, into: &mut [u8], copy: Copier) -> Option<usize> {
         if let Some(descriptor) = self.channel.take_descriptor() {
             self.window = Window::map(&descriptor).ok();
         }
-        self.window.as_mut()
-    }
-
-    fn copy_bytes(&mut self, reply: Reply, into: &mut [u8], copy: Copier) -> Option<usize> {
         let bytes = match &reply {
             Reply::Bytes(bytes) => &bytes[..],
-            &Reply::InWindow(length) => self.window()?.bytes().get(..length as usize)?,
+            &Reply::InWindow(length) => self.window.as_mut()?.bytes().get(..length as usize)?,
             _ => return None,
         };
         copy(into.get_mut(..bytes.len())?, bytes);
@@ -291,12 +257,12 @@ impl Reader for ProxyClient {
             Reply::KnownLoss(loss) => Ok(loss),
             _ => Err(unexpected_reply()),
         })?;
-        self.files.lock().insert(Handle(file.token), (file, known_loss, Borrowed::default()));
+        self.files.lock().insert(Handle(file.token), (file, known_loss));
         Ok(Handle(file.token))
     }
 
     fn known_loss(&self, handle: Handle) -> Result<Serial> {
-        self.files.lock().get(&handle).map(|&(_, loss, _)| loss).ok_or(Errno::BADF.into())
+        self.files.lock().get(&handle).map(|&(_, loss)| loss).ok_or(Errno::BADF.into())
     }
 
     /// Fails with `EINVAL` above 16 MiB.
@@ -305,7 +271,7 @@ impl Reader for ProxyClient {
     }
 
     fn release(&self, handle: Handle) -> Result<()> {
-        let (file, ..) = self.files.lock().remove(&handle).ok_or(Errno::BADF)?;
+        let (file, _) = self.files.lock().remove(&handle).ok_or(Errno::BADF)?;
         self.call(&Request::Release(file), |_, _| Ok(()))
     }
 }

@@ -58,13 +58,6 @@ pub enum Request {
     Release(FileId),
     /// As `Open`, and answered with [`Reply::KnownLoss`].
     OpenWithKnownLoss(FileId),
-    /// As `Read`. If the file cannot be changing, it is answered with [`Reply::Lent`], and `ahead` more bytes.
-    Borrow {
-        file: FileId,
-        offset: u64,
-        length: u32,
-        ahead: u32,
-    },
 }
 
 /// The read proxy's answer to a request.
@@ -83,12 +76,6 @@ pub enum Reply {
     },
     /// As [`Client::known_loss`](crate::Client::known_loss).
     KnownLoss(meta::Serial),
-    /// As `InWindow`. The bytes stay current for this long after the request, while the window shows these `revocations`.
-    Lent {
-        length: u32,
-        microseconds: u64,
-        revocations: u64,
-    },
 }
 
 impl From<Error> for Reply {

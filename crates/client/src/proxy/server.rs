@@ -121,14 +121,6 @@ impl Connection {
                 let handle = self.open(client, file).map_err(Error::for_open_file)?;
                 self.read(client, handle, offset, length as usize)?
             }
-            Request::Borrow { file, offset, length, ahead } => {
-                let handle = self.open(client, file).map_err(Error::for_open_file)?;
-                // An error may concern only the further bytes.
-                match self.lend(client, handle, offset, length as usize + ahead as usize) {
-                    Some(reply) => reply,
-                    None => self.read(client, handle, offset, length as usize)?,
-                }
-            }
             Request::Release(file) => {
                 let open = self.proxy.files.lock().remove(&file);
                 open.map_or(Ok(()), |(handle, _)| client.release(handle)).map(|()| Reply::Done)?
@@ -156,27 +148,16 @@ impl Connection {
             bytes.truncate(filled);
             return Ok(Reply::Bytes(bytes.into()));
         }
-        let into = self.window()?.bytes().get_mut(..length).ok_or(Errno::INVAL)?;
-        Ok(Reply::InWindow(client.read(handle, offset, into)? as u32))
-    }
-
-    fn lend(&mut self, client: &Client, handle: Handle, offset: u64, length: usize) -> Option<Reply> {
-        let window = self.window().ok()?;
-        let (revocations, borrower) = (window.revocations().count(), Arc::downgrade(window.revocations()));
-        let microseconds = client.begin_loan(handle, borrower)?.as_micros() as u64;
-        let length = client.read(handle, offset, window.bytes().get_mut(..length)?).ok()? as u32;
-        Some(Reply::Lent { length, microseconds, revocations })
-    }
-
-    fn window(&mut self) -> Result<&mut Window> {
-        Ok(match &mut self.window {
+        let window = match &mut self.window {
             Some(window) => window,
             none => {
                 let (window, descriptor) = Window::create()?;
                 self.unsent = Some(descriptor);
                 none.insert(window)
             }
-        })
+        };
+        let into = window.bytes().get_mut(..length).ok_or(Errno::INVAL)?;
+        Ok(Reply::InWindow(client.read(handle, offset, into)? as u32))
     }
 }
 

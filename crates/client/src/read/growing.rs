@@ -4,15 +4,8 @@
 //! it retry until the size stops changing: busy appenders would keep it retrying until its buffer was full. So it
 //! fetches all that the last chunk has, and asks for the size afterwards. The result is a state that the file really
 //! had, because meta lets no overwrite reach a chunk before the appends that had already returned.
-//!
-//! A log needs none of that. With the size, meta promises that for a moment the file will only be appended to.
 
 use std::sync::Arc;
-use std::time::Duration;
-
-use catena_types::Moment;
-use catena_types::sabotage::Bug;
-use catena_wire::meta::{InodeInfo, Serial};
 
 use crate::Result;
 use crate::client::Core;
@@ -20,48 +13,7 @@ use crate::inode::{Guard, Inode};
 use crate::piece::CHUNK;
 use crate::read::map;
 
-/// Where a file ends.
-#[derive(Clone, Copy)]
-pub(super) struct End {
-    pub size: u64,
-    /// Until when the file will only be appended to, provided that the session keeps this floor.
-    pub steady: Option<(Moment, Serial)>,
-}
-
-impl End {
-    /// `asked` and `floor` are from before the call. As with a lease, the clocks' rates may differ.
-    pub fn of(info: &InodeInfo, asked: Moment, floor: Serial) -> Self {
-        let until = asked + Duration::from_millis(info.steady_ms.into()) * 9 / 10;
-        Self { size: info.attributes.size, steady: (info.steady_ms > 0).then_some((until, floor)) }
-    }
-}
-
 impl Core {
-    /// Reads up to the end with one fetch. `None` if the end was not steady for long enough.
-    pub(super) fn read_to_steady_end(
-        &self,
-        inode: &Inode,
-        state: &mut Guard<'_>,
-        offset: u64,
-        End { size, steady }: End,
-        into: &mut [u8],
-    ) -> Result<Option<usize>> {
-        let end = (offset.saturating_add(into.len() as u64)).min(size.next_multiple_of(CHUNK));
-        let Some((until, floor)) =
-            steady.filter(|_| (size / CHUNK * CHUNK..size).contains(&offset) && size < end)
-        else {
-            return Ok(None);
-        };
-        let whole = map(state, offset..end);
-        let stored =
-            Guard::unlocked(state, || self.io.fetch_stored(&whole, &mut into[..(end - offset) as usize]))?;
-        // Once appends have filled the chunk, it can be overwritten without asking meta.
-        let is_unfilled = offset + (stored as u64) < end;
-        let is_in_time = Moment::now() < until && inode.session.floor() == floor;
-        Ok((is_unfilled && (is_in_time || Bug::SteadyEndTrustedForEver.is_on()))
-            .then_some((size - offset) as usize))
-    }
-
     /// `size` is one that the file has had during this call. `None` if the read must be done again.
     pub fn read_growing(
         self: &Arc<Self>,

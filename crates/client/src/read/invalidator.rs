@@ -1,9 +1,9 @@
 //! The threads that drop a file's [pages](super::pages) from the cache above this client.
 
-use catena_os::collections::HashMap;
-use catena_os::{Condvar, Mutex};
 use catena_types::InodeId;
 use catena_wire::ThreadPool;
+use parking_lot::{Condvar, Mutex};
+use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -29,7 +29,7 @@ pub(crate) struct Invalidator {
     pool: Arc<ThreadPool>,
 }
 
-type DropOtherPages = dyn Fn(InodeId, Range<u64>, super::pages::StalledPages) -> bool + Send + Sync;
+type DropOtherPages = dyn Fn(InodeId, Range<u64>) + Send + Sync;
 
 /// The drops of one file that have not finished.
 #[derive(Default)]
@@ -109,7 +109,7 @@ impl Invalidator {
 
     fn run(&self, inode: InodeId) {
         if self.awaits_callback.load(SeqCst) {
-            catena_os::wait_until_set(&self.callback);
+            self.callback.wait();
         }
         self.unfinished.lock().entry(inode).and_modify(|drops| drops.is_queued = false);
         self.callback.get().inspect(|callback| callback(inode));

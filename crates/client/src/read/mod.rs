@@ -12,8 +12,6 @@
 mod growing;
 pub(crate) mod invalidator;
 pub(crate) mod keeper;
-mod lent_pages;
-pub(crate) mod loans;
 pub(crate) mod pages;
 
 use std::ops::Range;
@@ -24,10 +22,9 @@ use bytes::Bytes;
 use catena_types::{Buffer, Moment};
 use catena_wire::meta::{LeaseMode, Operation, Unsynced, Want};
 
-use self::growing::End;
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
-use crate::data_cache::{CachedRead, Destination, ReadKind};
+use crate::data_cache::{CachedRead, ReadKind};
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, pieces, touches_hole};
@@ -45,25 +42,9 @@ type Map = Vec<(Piece, Option<StoredChunk>)>;
 impl Client {
     /// Returns the number of bytes read, which is short only at the end of the file.
     pub fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
-        self.read_into(handle, offset, into, ReadKind::Buffered, Destination::Buffer)
-    }
-
-    /// As [`Self::read`], for a mount. It caches what [`Self::read_parts`] would.
-    pub fn read_reply(&self, handle: Handle, offset: u64, into: &mut [u8], kind: ReadKind) -> Result<usize> {
-        self.read_into(handle, offset, into, kind, Destination::Reply)
-    }
-
-    fn read_into(
-        &self,
-        handle: Handle,
-        offset: u64,
-        into: &mut [u8],
-        read_kind: ReadKind,
-        destination: Destination,
-    ) -> Result<usize> {
         let (core, file) = (&self.core, self.core.handles.get(handle)?);
         let range = offset..offset.saturating_add(into.len() as u64);
-        let wanted = CachedRead { handle, range, read_kind, destination };
+        let wanted = CachedRead { handle, range, read_kind: ReadKind::Buffered, is_copied: true };
         // `into` may be a mapping of this very file, whose page faults would end the lease of every attempt. So only the
         // first reads straight into it.
         let (mut is_repeated, mut copy) = (false, None);
@@ -95,7 +76,7 @@ impl Client {
     ) -> Result<Vec<Bytes>> {
         let (core, file) = (&self.core, self.core.handles.get(handle)?);
         let range = offset..offset.saturating_add(length as u64);
-        let wanted = CachedRead { handle, range, read_kind, destination: Destination::Parts };
+        let wanted = CachedRead { handle, range, read_kind, is_copied: false };
         let attempt = |state: &mut Guard<'_>| match core.try_cache(state, &wanted)? {
             Cached::Parts(parts) => Ok(Some(parts)),
             Cached::Nothing => {
@@ -208,13 +189,7 @@ impl Core {
     ) -> Result<Option<usize>> {
         let (wanted, lease_generation) =
             (offset..offset.saturating_add(into.len() as u64), state.lease_generation);
-        let end = self.end_for_read(&file.inode, state, &wanted)?;
-        if let Some(end) = end
-            && let Some(length) = self.read_to_steady_end(&file.inode, state, offset, end, into)?
-        {
-            return Ok(Some(length));
-        }
-        let mut known_size = end.map(|end| end.size).filter(|_| state.lease_generation == lease_generation);
+        let mut known_size = self.size_for_read(&file.inode, state, &wanted)?;
         while let Some(size) = known_size {
             let length = wanted.end.min(size).saturating_sub(offset) as usize;
             self.read_leased(file, state, offset..offset + length as u64, &mut into[..length])?;
@@ -240,16 +215,19 @@ impl Core {
 
     /// The size to read up to. For a shared file only meta knows the size, and whether a hole has been filled, so this
     /// may ask meta. `None` if the lease ended meanwhile.
-    fn end_for_read(
+    fn size_for_read(
         &self,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         wanted: &Range<u64>,
-    ) -> Result<Option<End>> {
-        if !state.is_shared() || wanted.end <= state.attributes.size && !touches_hole(&state.layout, wanted) {
-            return Ok(Some(End { size: state.attributes.size, steady: None }));
+    ) -> Result<Option<u64>> {
+        if !state.is_shared() {
+            return Ok(Some(state.attributes.size));
         }
-        let (lease_generation, asked, floor) = (state.lease_generation, Moment::now(), inode.session.floor());
+        if wanted.end <= state.attributes.size && !touches_hole(&state.layout, wanted) {
+            return Ok(Some(state.attributes.size));
+        }
+        let lease_generation = state.lease_generation;
         state.locating_readers += 1;
         inode.changed.notify_all();
         let locate = Operation::Locate { inode: inode.id, bytes: wanted.clone() };
@@ -262,13 +240,13 @@ impl Core {
                 if state.lease_generation == lease_generation =>
             {
                 state.layout.overlay(layout);
-                Ok(Some(End::of(&info, asked, floor)))
+                Ok(Some(info.attributes.size))
             }
             _ => Ok(None),
         }
     }
 
-    /// As [`Self::end_for_read`], for a read that has fetched the bytes up to `size`. Meta gives no layout under a
+    /// As [`Self::size_for_read`], for a read that has fetched the bytes up to `size`. Meta gives no layout under a
     /// lease that it has recalled, so if the lease is ending this asks only for the size.
     fn size_after_fetch(
         &self,
@@ -278,7 +256,7 @@ impl Core {
         size: u64,
     ) -> Result<Option<u64>> {
         if !state.is_shared() || !state.is_giving_up_mode {
-            return Ok(self.end_for_read(inode, state, wanted)?.map(|end| end.size));
+            return self.size_for_read(inode, state, wanted);
         }
         let lease_generation = state.lease_generation;
         let latest = self.acquire(inode, state, Want::Status, None)?.attributes.size;
@@ -312,7 +290,7 @@ impl Core {
 }
 
 /// Returns the parts' total length.
-pub fn concatenate(parts: &[Bytes], into: &mut [u8]) -> usize {
+fn concatenate(parts: &[Bytes], into: &mut [u8]) -> usize {
     parts.iter().fold(0, |filled, part| {
         into[filled..][..part.len()].copy_from_slice(part);
         filled + part.len()

@@ -5,12 +5,11 @@
 //! therefore leaves the mark, and costs at most a needless error after a crash.
 
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 
-use catena_os::collections::{HashMap, HashSet};
 use catena_recovery::RecoveryTable;
-use catena_wire::meta::Unsynced;
 
-use super::records::{Saved, SavedError, SavedFile, SavedLock, SavedLog, Value, warn_if_unsaved};
+use super::records::{Saved, SavedError, SavedFile, SavedLock, warn_if_unsaved};
 use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::Holder;
 use crate::inode::State;
@@ -20,21 +19,16 @@ use crate::{Error, LockFamily, Result};
 pub(crate) struct InodeRecords {
     table: RecoveryTable,
     file: Option<Box<Saved<SavedFile>>>,
-    log: Option<Box<Saved<SavedLog>>>,
     locks: HashMap<SavedLock, Saved<SavedLock>>,
 }
 
 impl InodeRecords {
     pub fn new(table: RecoveryTable) -> Self {
-        Self { table, file: None, log: None, locks: HashMap::default() }
+        Self { table, file: None, locks: HashMap::new() }
     }
 
-    fn mark(&self) -> Unsynced {
-        match (&self.file, &self.log) {
-            (Some(file), Some(log)) if file.has_unsynced_writes && log.has_only_appended => Unsynced::Appends,
-            (Some(file), _) if file.has_unsynced_writes => Unsynced::Writes,
-            _ => Unsynced::Nothing,
-        }
+    fn is_marked(&self) -> bool {
+        self.file.as_ref().is_some_and(|file| file.has_unsynced_writes)
     }
 
     /// Whether these errors have been saved. The errors themselves change only together with what is compared here.
@@ -42,15 +36,6 @@ impl InodeRecords {
         let saved = self.file.as_ref().map(|file| (file.error_counts, file.unreported_error.is_some()));
         saved.unwrap_or_default() == (errors.counts(), errors.has_unreported())
     }
-}
-
-fn set<T: Value>(slot: &mut Option<Box<Saved<T>>>, table: &RecoveryTable, value: Option<T>) -> Result<()> {
-    match (slot.as_mut(), value) {
-        (_, None) => *slot = None,
-        (Some(saved), Some(value)) => saved.update(|old| *old = value)?,
-        (None, Some(value)) => *slot = Some(Box::new(Saved::insert(table, value)?)),
-    }
-    Ok(())
 }
 
 impl SavedLock {
@@ -62,22 +47,19 @@ impl SavedLock {
 impl State {
     /// Call before buffering a write, and keep the state locked until the write is buffered.
     pub fn mark_unsynced(&mut self) -> Result<()> {
-        self.save_file(Unsynced::Writes)
-    }
-
-    /// As [`Self::mark_unsynced`], for an append.
-    pub fn mark_appended(&mut self) -> Result<()> {
-        self.save_file(self.records.mark().max(Unsynced::Appends))
+        self.save_file(true)
     }
 
     /// Saves the errors, and whether the file has unsynced writes.
     pub fn try_save(&mut self) -> Result<()> {
-        if self.write_backs.has_unapplied_answers() {
-            return self.save_file(Unsynced::Writes);
-        }
         // An owner's last commit is in flight, and its writes are no longer in the state.
-        let committing = self.committing_epoch.map_or(Unsynced::Nothing, |_| self.records.mark());
-        self.save_file(committing.max(self.pending_appends.at_risk()).max(self.buffered_writes_at_risk()))
+        let awaits_commit = self.committing_epoch.is_some() && self.records.is_marked();
+        self.save_file(
+            awaits_commit
+                || self.write_backs.has_unapplied_answers()
+                || !self.pending_appends.is_empty()
+                || self.has_buffered_writes_at_risk(),
+        )
     }
 
     /// As [`Self::try_save`], for a change that cannot be refused.
@@ -124,21 +106,13 @@ impl State {
         warn_if_unsaved(self.try_save_all());
     }
 
-    fn save_file(&mut self, mark: Unsynced) -> Result<()> {
+    fn save_file(&mut self, has_unsynced_writes: bool) -> Result<()> {
         let (records, errors) = (&mut self.records, &self.errors);
-        if !records.table.is_kept() || records.mark() == mark && records.has_errors(errors) {
+        if !records.table.is_kept()
+            || records.is_marked() == has_unsynced_writes && records.has_errors(errors)
+        {
             return Ok(());
         }
-        let (has_unsynced_writes, has_errors) =
-            (mark > Unsynced::Nothing, errors.counts() != ErrorCounts::default());
-        // This comes first, so that a crash in between can only make the file's state more grave.
-        let log = SavedLog {
-            inode: self.id,
-            error_counts: errors.counts(),
-            lasting: errors.lasting(),
-            has_only_appended: mark == Unsynced::Appends,
-        };
-        set(&mut records.log, &records.table, (log.has_only_appended || has_errors).then_some(log))?;
         let file = SavedFile {
             inode: self.id,
             has_unsynced_writes,
@@ -146,18 +120,27 @@ impl State {
             latest_error: errors.latest().map(SavedError::from),
             unreported_error: errors.unreported().map(SavedError::from),
         };
-        set(&mut records.file, &records.table, (has_unsynced_writes || has_errors).then_some(file))
+        match &mut records.file {
+            _ if !has_unsynced_writes && file.error_counts == ErrorCounts::default() => records.file = None,
+            Some(saved) => saved.update(|old| *old = file)?,
+            None => records.file = Some(Box::new(Saved::insert(&records.table, file)?)),
+        }
+        Ok(())
     }
 
-    /// Adopts a predecessor's records. A mark becomes the error for dropped writes.
-    pub(super) fn restore_file(&mut self, saved: Saved<SavedFile>, log: Option<Saved<SavedLog>>) {
-        let errors =
+    /// Adopts a predecessor's record. A mark becomes the error for dropped writes.
+    pub(super) fn restore_file(&mut self, saved: Saved<SavedFile>) {
+        let [latest, unreported] =
             [&saved.latest_error, &saved.unreported_error].map(|error| error.as_ref().map(Error::from));
-        self.errors = FileErrors::from_parts(saved.error_counts, errors, log.as_ref().map(|log| log.lasting));
-        (self.records.file, self.records.log) = (Some(Box::new(saved)), log.map(Box::new));
-        if let lost @ (Unsynced::Appends | Unsynced::Writes) = self.records.mark() {
-            self.record_loss(Error::io("the mount's process died before these writes were durable"), lost);
+        self.errors = FileErrors::from_parts(saved.error_counts, latest, unreported);
+        if saved.has_unsynced_writes {
+            let error = Error::io("the mount's process died before these writes were durable");
+            tracing::warn!(inode = %self.id, "unsynced writes are lost: {error}");
+            self.errors.fail(error);
+            self.errors.record_dropped_writes();
         }
+        self.records.file = Some(Box::new(saved));
+        self.save();
     }
 
     /// Adopts a predecessor's record.

@@ -12,7 +12,6 @@
 //! | [`SavedExecutor`] | Goes on keeping writers from that running program. |
 //! | [`SavedKnownLoss`] | Has that handle report the dropped writes that other handles have reported since. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
-//! | [`SavedLog`], [`SavedToldErrors`] | Lets a log that has lost only appends carry on. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
 //!
 //! Leases and cached data are not saved. The successor starts with none, and meta fences the files that the predecessor
@@ -26,7 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use catena_types::InodeId;
-use catena_wire::meta::{Kind, Unsynced, VolumeId, Want};
+use catena_wire::meta::{Kind, VolumeId, Want};
 pub(crate) use inode::InodeRecords;
 pub(crate) use records::*;
 
@@ -34,6 +33,7 @@ use crate::client::Core;
 use crate::inode::Inode;
 use crate::locks::PendingUnlocks;
 use crate::session::{Identity, Session};
+use crate::write::record_dropped_writes;
 use crate::{Client, Error, Handle, OpenOptions, Result};
 
 impl Client {
@@ -65,7 +65,7 @@ impl Client {
     pub fn fail_interrupted_write_back(&self, handle: Handle) -> Result<()> {
         let inode = &self.core.handles.writable(handle)?.inode;
         let error = Error::io("the mount's process died during the write-back of a mapping");
-        inode.state.lock().record_loss(error, Unsynced::Writes);
+        record_dropped_writes(inode, &mut inode.state.lock(), error);
         Ok(())
     }
 }
@@ -82,11 +82,8 @@ impl Core {
             self.sessions.get_or_start(identity.volume, || Ok(Session::new(identity).into()))?;
         }
         Saved::inherit(&self.recovery)?.into_iter().for_each(|limit| self.handles.restore_limit(limit));
-        let logs = Saved::<SavedLog>::inherit(&self.recovery)?.into_iter().map(|log| (log.inode, log));
-        let mut logs = BTreeMap::from_iter(logs);
         for saved in Saved::<SavedFile>::inherit(&self.recovery)? {
-            let log = logs.remove(&saved.inode).filter(|log| log.error_counts == saved.error_counts);
-            self.restored_inode(saved.inode)?.state.lock().restore_file(saved, log);
+            self.restored_inode(saved.inode)?.state.lock().restore_file(saved);
         }
         for saved in Saved::inherit(&self.recovery)? {
             self.restore_handle(saved)?;
@@ -94,7 +91,6 @@ impl Core {
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_appender(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_follower(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_known_loss(saved));
-        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_told(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_executor(saved));
         self.restore_locks()?;
         self.sessions.all().iter().try_for_each(|session| self.keep_alive(session))

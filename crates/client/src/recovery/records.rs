@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::handle::errors::{ErrorCounts, LastingErrors};
+use crate::handle::errors::ErrorCounts;
 use crate::{Error, Result};
 
 /// The sessions on one volume that may have the mount's holds and locks.
@@ -76,24 +76,6 @@ pub(crate) struct SavedFile {
     pub error_counts: ErrorCounts,
     pub latest_error: Option<SavedError>,
     pub unreported_error: Option<SavedError>,
-}
-
-/// What makes a [`SavedFile`] less grave, because it concerns only appends.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SavedLog {
-    pub inode: InodeId,
-    /// The record counts only if the [`SavedFile`] has these too.
-    pub error_counts: ErrorCounts,
-    pub lasting: LastingErrors,
-    /// Any unsynced writes are appends.
-    pub has_only_appended: bool,
-}
-
-/// The errors of its inode that a handle's appends have reported.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SavedToldErrors {
-    pub handle: u64,
-    pub counts: ErrorCounts,
 }
 
 /// One fact about one lock holder. A file may have more locks than would fit in a single record.
@@ -180,14 +162,6 @@ impl Value for SavedExecutor {
     const KIND: Kind = Kind(17);
 }
 
-impl Value for SavedLog {
-    const KIND: Kind = Kind(18);
-}
-
-impl Value for SavedToldErrors {
-    const KIND: Kind = Kind(19);
-}
-
 #[derive(Serialize, Deserialize)]
 enum Versioned<T> {
     V1(T),
@@ -266,8 +240,6 @@ pub(crate) fn warn_if_unsaved(outcome: Result<()>) {
 
 #[cfg(test)]
 mod tests {
-    use catena_wire::meta::{self, Unsynced};
-
     use super::*;
     use crate::handle::errors::FileErrors;
 
@@ -283,9 +255,10 @@ mod tests {
     fn records_keep_their_layout() {
         let (inode, mut errors) = (InodeId(9), FileErrors::default());
         let error = |errno| Some(SavedError { errno, message: "e".into() });
-        errors.record_loss(meta::Error::Revoked.into(), Unsynced::Nothing);
-        errors.record_loss(meta::Error::Revoked.into(), Unsynced::Nothing);
-        errors.record_loss(Error::io("e"), Unsynced::Writes);
+        errors.lose();
+        errors.lose();
+        errors.fail(Error::io("e"));
+        errors.record_dropped_writes();
         errors.record_reported();
         let counts = errors.counts();
 
@@ -295,10 +268,6 @@ mod tests {
         check(SavedFollower(7), Kind(12), &[0, 7]);
         check(SavedExecutor(7), Kind(17), &[0, 7]);
         check(SavedKnownLoss { handle: 7, loss: Serial(8) }, Kind(13), &[0, 7, 8]);
-        let log =
-            SavedLog { inode, error_counts: counts, lasting: errors.lasting(), has_only_appended: true };
-        check(log, Kind(18), &[0, 9, 3, 2, 1, 3, 1, 0, 1]);
-        check(SavedToldErrors { handle: 7, counts }, Kind(19), &[0, 7, 3, 2, 1]);
         for (is_directory, write, sync) in [(true, false, false), (false, true, false)] {
             let handle = SavedHandle {
                 number: 7,

@@ -3,22 +3,21 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use catena_os::{clock, thread};
-use catena_types::extension::{Extender, Referees};
-use catena_types::lease_times::{POLL_TIMEOUT, SESSION_LEASE_USED};
 use catena_types::{ClientId, Epoch, Era, FormatLevel, Moment};
 use catena_wire::manager::Manager;
 use catena_wire::meta::{
     self, Claim, Join, Meta, Notice, PendingAppend, Poll, Reply, Request, Serial, VolumeId,
 };
-use catena_wire::task;
-use catena_wire::{Endpoint, LeaderClient};
+use catena_wire::{Endpoint, LeaderClient, runtime};
 
 use super::discovery::Discovery;
 use super::{Joined, Link, Session};
 
+/// Allows for a clock that runs slower than the leader's.
+const LEASE: Duration = meta::SESSION_LEASE.saturating_sub(Duration::from_millis(500));
+const POLL_TIMEOUT: Duration = meta::POLL_WAIT.saturating_add(Duration::from_millis(800));
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PAGE_BYTES: usize = 4 << 20;
 /// Standbys come and go, and must be known before they are needed.
@@ -34,8 +33,8 @@ pub(crate) trait LeaseHolder {
         join: impl FnOnce(&[Claim], &[PendingAppend]) -> JoinResult,
     ) -> JoinResult;
 
-    /// Starts to answer recalls and queries.
-    fn handle_notices(self: &Arc<Self>, session: &Arc<Session>, notices: Vec<Notice>);
+    /// Starts to answer a recall or a query.
+    fn handle_notice(self: &Arc<Self>, session: &Arc<Session>, notice: Notice);
 
     /// Meta has ended the session, and forgotten all its leases and locks. The volume may even have been restored.
     fn end_session(&self, volume: VolumeId);
@@ -45,9 +44,6 @@ pub(crate) trait LeaseHolder {
 
     /// The cluster's format level, as last heard.
     fn format_level(&self) -> FormatLevel;
-
-    /// The storage servers that would extend the leases, as last heard.
-    fn referees(&self) -> Referees;
 }
 
 pub(crate) type JoinResult = Result<(meta::Joined, Moment), meta::Error>;
@@ -98,7 +94,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
 
     pub fn run(mut self) {
         let (servers, managers) = (self.servers.clone(), self.managers.clone());
-        let check_ins = task::spawn(async move { servers.check_in_for_ever(&managers).await });
+        let check_ins = runtime().spawn(async move { servers.check_in_for_ever(&managers).await });
         let mut step = Step::Join(None);
         while self.session.check_alive().is_ok() {
             // The upgrade was finalised while this client was frozen or cut off. It might misread the new formats.
@@ -130,7 +126,6 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             meta::Error::Rejoin { floor } => Step::Join(Some(floor)),
             meta::Error::SessionEnded => {
                 tracing::warn!(volume, "starting a new session: {refusal}");
-                *self.session.extender.lock() = None;
                 self.session.floor.store(u64::MAX, Ordering::Release);
                 self.holder.end_session(self.session.volume);
                 self.client = self.session.identity.lock().renew();
@@ -138,7 +133,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             }
             _ => {
                 self.discovered = Moment::ZERO;
-                thread::sleep(super::RETRY_PAUSE);
+                std::thread::sleep(super::RETRY_PAUSE);
                 step
             }
         }
@@ -153,9 +148,9 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         let (discovery, managers) = (self.discovery.clone(), self.managers.clone());
         let search = async move { discovery.refresh(&managers).await };
         if self.servers.addresses().is_empty() {
-            return task::block_on(search);
+            return runtime().block_on(search);
         }
-        task::spawn(search);
+        runtime().spawn(search);
     }
 
     fn join(&mut self, floor: Option<Serial>) -> Result<Step, meta::Error> {
@@ -175,9 +170,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         if floor.is_none() {
             self.session.floor.store(joined.join_serial.0, Ordering::Release);
         }
-        self.session.begin_tree_lease();
-        self.session.contact.record_join(joined.join_serial);
-        self.renew(joined.join_serial, Some(sent));
+        self.renew(joined.join_serial, sent);
         Ok(Step::Poll(joined.join_serial))
     }
 
@@ -215,31 +208,16 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
     }
 
     fn poll(&mut self, joined: Serial) -> Result<Step, meta::Error> {
-        let (referees, sent) = (self.holder.referees(), Moment::now());
-        let poll =
-            Poll { client: self.client, join_serial: joined, received: self.received, ..Poll::default() };
-        let poll = self.session.contact.complete(poll);
-        let Reply::Notices {
-            notices,
-            max_holds,
-            stamp,
-            is_renewal_withheld,
-            token,
-            renews_directories,
-            outage_room,
-        } = self.send(&Request::Poll(poll.clone()), POLL_TIMEOUT)?
-        else {
+        let sent = Moment::now();
+        let poll = Poll { client: self.client, join_serial: joined, received: self.received };
+        let Reply::Notices { notices, max_holds } = self.send(&Request::Poll(poll), POLL_TIMEOUT)? else {
             return Err(meta::Error::Invalid);
         };
-        self.session.contact.record_answer(&poll, stamp);
-        self.renew(joined, (!is_renewal_withheld).then_some(sent));
-        *self.session.extender.lock() = token.map(|token| Extender::new(token, sent, referees));
-        self.session.outage_room.store(outage_room, Ordering::Relaxed);
+        self.renew(joined, sent);
         self.session.max_holds.store(max_holds, Ordering::Relaxed);
-        self.received = notices.iter().fold(self.received, |latest, notice| latest.max(notice.serial()));
-        self.holder.handle_notices(&self.session, notices);
-        if renews_directories {
-            self.session.tree.write().renewed = sent;
+        for notice in notices {
+            self.received = self.received.max(notice.serial());
+            self.holder.handle_notice(&self.session, notice);
         }
         Ok(Step::Poll(joined))
     }
@@ -254,21 +232,18 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         if self.servers.addresses().is_empty() {
             return Err(meta::Error::NotLeader);
         }
-        self.servers.call_blocking(request, limit, clock::now() + limit).unwrap_or_else(|error| {
+        self.servers.call_blocking(request, limit, Instant::now() + limit).unwrap_or_else(|error| {
             tracing::debug!(%error, "no meta leader answered");
             Err(meta::Error::NotLeader)
         })
     }
 
-    /// Extends the lease from the moment at which the request was `sent`, if given, and directs calls to the server that answered
+    /// Extends the lease from the moment at which the request was `sent`, and directs calls to the server that answered
     /// it.
-    fn renew(&self, serial: Serial, sent: Option<Moment>) {
+    fn renew(&self, serial: Serial, sent: Moment) {
         let Some(&address) = self.servers.addresses().first() else { return };
         let caller = self.callers.caller(address);
-        self.publish(
-            Link::Joined(Joined { caller, client: self.client, serial }),
-            sent.map(|sent| sent + SESSION_LEASE_USED),
-        );
+        self.publish(Link::Joined(Joined { caller, client: self.client, serial }), Some(sent + LEASE));
     }
 
     /// Tells callers the state of the link. Returns whether it has changed.
@@ -283,7 +258,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
                 _ => true,
             };
             if let Some(until) = valid_until {
-                self.session.valid_until.fetch_max(until.0.as_nanos() as u64, Ordering::Release);
+                self.session.valid_until.store(until.0.as_nanos() as u64, Ordering::Release);
             }
             if has_changed {
                 *link = new;

@@ -2,71 +2,50 @@
 //!
 //! A [`keep_alive`] thread finds the leader, joins it and renews the lease. A call goes to whichever server last
 //! answered that thread, and keeps one sequence number until it is answered. So a failover only delays a call, and a
-//! retried call takes effect once. A change that has been sent must not overtake later calls. So it is finished, or
-//! [withdrawn](Call::withdraw), or [left to run out](contact).
+//! retried call takes effect once. A change that has been sent is never simply abandoned, since it could then overtake
+//! later calls: it is finished or [withdrawn](Call::withdraw).
 
 pub(crate) mod connect;
-mod contact;
 mod discovery;
-mod extension;
 mod identity;
 mod keep_alive;
 mod table;
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
-use catena_os::{Mutex, thread};
-use catena_types::extension::Extender;
-use catena_types::lease_times::PAGE_DROP_MARGIN;
 use catena_types::{ClientId, Moment};
 use catena_wire::meta::{
     self, Call, LogPosition, Meta, Operation, Release, Reply, Request, Serial, VolumeId,
 };
-use catena_wire::task::{self, sleep, timeout};
-use catena_wire::{Caller, encoding};
+use catena_wire::{Caller, encoding, runtime};
 pub(crate) use identity::Identity;
 pub(crate) use keep_alive::{JoinResult, KeepAlive, LeaseHolder};
+use parking_lot::Mutex;
 use rustix::io::Errno;
 pub(crate) use table::SessionTable;
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use crate::{Error, Result, interrupt};
 
 /// A call may wait behind a dead client's lease. The keep-alive thread notices a dead leader long before this.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
+const PAGE_DROP_MARGIN: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE_BYTES: usize = 128 << 10;
 
-catena_os::per_thread! {
-    static GIVES_UP_WITHOUT_LEADER: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-}
-
-/// Runs `call`, in which requests that change nothing fail with `NotLeader` while no leader is known.
-pub(crate) fn without_awaiting_leader<T>(call: impl FnOnce() -> T) -> T {
-    let outer = GIVES_UP_WITHOUT_LEADER.with(|it| it.replace(true));
-    let outcome = call();
-    GIVES_UP_WITHOUT_LEADER.with(|it| it.set(outer));
-    outcome
-}
-
 pub(crate) struct Session {
     pub volume: VolumeId,
-    /// Only the keep-alive thread changes it. It is kept here so that its record outlasts that thread.
+    /// Only the keep-alive thread uses it. It is kept here so that its record outlasts that thread.
     identity: Mutex<Identity>,
     link: watch::Sender<Link>,
     /// When the lease ends, in nanoseconds of [`Moment`]. After a join it is raised only once every lost lease has been
     /// dropped.
     valid_until: AtomicU64,
-    /// From the last poll, unless its token has been revoked.
-    extender: Mutex<Option<Extender>>,
-    is_extending: AtomicBool,
-    /// What is left of the room that owners may use while no leader answers.
-    outage_room: AtomicU64,
     created: Moment,
     /// The last `valid_until` that [`Session::take_expiry`] has returned true for.
     expired_at: AtomicU64,
@@ -74,18 +53,11 @@ pub(crate) struct Session {
     floor: AtomicU64,
     /// The most idle inodes that the leader wants this client to hold.
     max_holds: AtomicU32,
-    /// Whether meta may ever have counted this client as having writes that are not durable.
-    may_have_written: AtomicBool,
-    /// The releases that report a loss in the background, and that meta has yet to answer.
-    unreported_losses: AtomicU32,
     calls: Arc<Mutex<Calls>>,
-    contact: contact::Contact,
     /// The latest position in any reply. Each join carries it, so that a leader on an old copy of the store stops.
     seen: Mutex<Option<(LogPosition, Option<catena_wire::Signature>)>>,
     /// Locked after an inode's state, never before.
-    pub views: catena_os::RwLock<crate::names::view_cache::ViewCache>,
-    /// Likewise.
-    pub tree: catena_os::RwLock<crate::names::tree_pages::TreePages>,
+    pub views: parking_lot::RwLock<crate::names::view_cache::ViewCache>,
 }
 
 #[derive(Clone)]
@@ -129,20 +101,13 @@ impl Session {
             identity: Mutex::new(identity),
             link: watch::Sender::new(Link::Searching),
             valid_until: AtomicU64::new(0),
-            extender: Mutex::default(),
-            is_extending: AtomicBool::new(false),
-            outage_room: AtomicU64::new(0),
             created: Moment::now(),
             expired_at: AtomicU64::new(0),
             floor: AtomicU64::new(0),
             max_holds: AtomicU32::new(u32::MAX),
-            may_have_written: AtomicBool::new(false),
-            unreported_losses: AtomicU32::new(0),
             calls: Arc::default(),
-            contact: Default::default(),
             seen: Mutex::default(),
             views: Default::default(),
-            tree: Default::default(),
         }
     }
 
@@ -183,13 +148,9 @@ impl Session {
         while !self.is_valid() {
             self.check_alive()?;
             interrupt::check()?;
-            thread::sleep(RETRY_PAUSE);
+            std::thread::sleep(RETRY_PAUSE);
         }
         Ok(())
-    }
-
-    pub fn client(&self) -> ClientId {
-        self.identity.lock().client
     }
 
     pub fn floor(&self) -> Serial {
@@ -211,10 +172,6 @@ impl Session {
         calls.in_flight.first().copied().unwrap_or(calls.latest + 1)
     }
 
-    pub fn has_leader(&self) -> bool {
-        matches!(*self.link.borrow(), Link::Joined(_))
-    }
-
     pub fn check_alive(&self) -> Result<()> {
         match &*self.link.borrow() {
             Link::Ended(error) => Err(error.clone()),
@@ -224,7 +181,6 @@ impl Session {
 
     /// Invalidates every lease, and fails every call from now on.
     pub fn end(&self, error: Error) {
-        *self.extender.lock() = None;
         self.link.send_modify(|link| {
             self.valid_until.store(0, Ordering::Release);
             *link = Link::Ended(error);
@@ -257,36 +213,13 @@ impl Session {
     /// Call before a step that needs meta and cannot be interrupted, such as a commit, so that a caller who arrives
     /// during an outage can be killed.
     pub fn wait_until_connected(&self) -> Result<()> {
-        task::block_on(await_connected_leader(&mut self.link.subscribe())).map(drop)
+        runtime().block_on(await_connected_leader(&mut self.link.subscribe())).map(drop)
     }
 
     /// Gives leases back. A failure does not matter: it means that the session has ended, and its leases with it.
     pub fn release(&self, releases: &[Release]) {
         for page in releases.chunks(meta::MAX_PAGE_ITEMS) {
             let _ = interrupt::shielded(|| self.call_releasing(page.to_vec(), Operation::Release));
-        }
-    }
-
-    /// The work of sending a release that reports a loss, for another thread.
-    pub fn report_of_loss(self: &Arc<Self>, release: Release) -> impl FnOnce() + Send + 'static {
-        self.unreported_losses.fetch_add(1, Ordering::SeqCst);
-        let session = self.clone();
-        move || {
-            session.release(&[release]);
-            session.unreported_losses.fetch_sub(1, Ordering::SeqCst);
-        }
-    }
-
-    /// For a client that is about to stop, with all its writes durable. Meta answers a release before it has saved it, so
-    /// without this a new leader could still count the client as having unsynced writes, and report their loss.
-    pub fn settle_writes(&self) -> Result<()> {
-        if !self.may_have_written.load(Ordering::Relaxed) || self.check_alive().is_err() {
-            return Ok(());
-        }
-        let has_reported_losses = self.unreported_losses.load(Ordering::SeqCst) == 0;
-        match self.call(Operation::SettleWrites { has_reported_losses }) {
-            Err(error) if !error.is_unsupported() => Err(error),
-            _ => Ok(()),
         }
     }
 
@@ -315,18 +248,18 @@ impl Session {
         check: impl Fn() -> Result<()>,
         accept: impl Fn(&Reply) -> bool,
     ) -> Result<Reply> {
-        task::block_on(self.deliver(unsent_call(ticket, releases, operation), check, accept))
+        runtime().block_on(self.deliver(unsent_call(ticket, releases, operation), check, accept))
     }
 
     /// Withdraws a direct append whose order has been answered.
     pub fn withdraw(&self, ticket: &Ticket, operation: Operation) -> Result<Reply> {
         let call = Call { withdraw: true, ..unsent_call(ticket, Vec::new(), operation) };
-        interrupt::unless_killed(|| task::block_on(self.deliver(call, || Ok(()), |_| true)))
+        interrupt::shielded(|| runtime().block_on(self.deliver(call, || Ok(()), |_| true)))
     }
 
     /// Asks the leader something that needs no session.
     pub fn ask(&self, request: &Request) -> Result<Reply> {
-        task::block_on(async {
+        runtime().block_on(async {
             let mut links = self.link.subscribe();
             loop {
                 let joined = await_leader(&mut links, true).await?;
@@ -365,45 +298,17 @@ impl Session {
 
     async fn deliver(
         &self,
-        call: Call,
-        check: impl Fn() -> Result<()>,
-        accept: impl Fn(&Reply) -> bool,
-    ) -> Result<Reply> {
-        let (sequence, may_abandon) =
-            (call.sequence, call.operation.may_be_abandoned() && interrupt::is_guarded());
-        let is_abandoned = Cell::new(false);
-        let check = || if is_abandoned.get() { Err(Errno::INTR.into()) } else { check() };
-        tokio::select! {
-            biased;
-            outcome = self.send_until_answered(call, check, accept) => outcome,
-            () = self.contact.await_abandonment(sequence, || is_abandoned.set(true)), if may_abandon => Err(Error::abandoned()),
-        }
-    }
-
-    async fn send_until_answered(
-        &self,
         mut call: Call,
         check: impl Fn() -> Result<()>,
         accept: impl Fn(&Reply) -> bool,
     ) -> Result<Reply> {
         let (changes_nothing, may_interrupt) =
             (changes_nothing(&call.operation), may_interrupt(&call.operation));
-        if let Operation::OrderAppend { .. }
-        | Operation::OrderWrite { .. }
-        | Operation::OrderDirectAppend { .. }
-        | Operation::Create { .. }
-        | Operation::SetAttributes { .. }
-        | Operation::Acquire { unsynced: meta::Unsynced::Appends | meta::Unsynced::Writes, .. } =
-            call.operation
-        {
-            self.may_have_written.store(true, Ordering::Relaxed);
-        }
         let mut links = self.link.subscribe();
         let (mut in_doubt, mut withdrawn_for) = (false, None);
         loop {
-            let has_been_sent = in_doubt || call.withdraw;
-            let joined = match has_been_sent || changes_nothing {
-                true => await_leader(&mut links, !has_been_sent).await?,
+            let joined = match in_doubt || changes_nothing {
+                true => await_leader(&mut links, !in_doubt).await?,
                 false => await_connected_leader(&mut links).await?,
             };
             if in_doubt && joined.client != call.client {
@@ -413,7 +318,7 @@ impl Session {
                 (joined.client, joined.serial, self.oldest_in_flight());
             // Meta refuses this copy if the session loses anything after the check, because the join serial changes.
             match check() {
-                Err(error) if !has_been_sent => return Err(error),
+                Err(error) if !in_doubt => return Err(error),
                 checked => withdrawn_for = withdrawn_for.or(checked.err()),
             }
             in_doubt = !changes_nothing;
@@ -456,7 +361,6 @@ fn may_interrupt(operation: &Operation) -> bool {
             operation,
             Append { .. }
                 | OrderAppend { .. }
-                | OrderWrite { .. }
                 | OrderDirectAppend { .. }
                 | SetAttributes { .. }
                 | Preallocate { .. }
@@ -475,9 +379,6 @@ fn changes_nothing(operation: &Operation) -> bool {
         Lookup { .. }
             | LookupWithPrefetch { .. }
             | ListViews { .. }
-            | LeasePage { .. }
-            | ListPage { .. }
-            | ReturnPages { .. }
             | Acquire { .. }
             | Locate { .. }
             | RequestQuota { .. }
@@ -488,8 +389,6 @@ fn changes_nothing(operation: &Operation) -> bool {
             | ListXattrs { .. }
             | TestLock { .. }
             | AwaitAppends { .. }
-            | SettleWrites { .. }
-            | ReturnAppendLease { .. }
             | AwaitFence { .. }
             | Sync { .. }
             | SetAppender { .. }
@@ -498,8 +397,6 @@ fn changes_nothing(operation: &Operation) -> bool {
             | ResumeWriting { .. }
             | FollowSize { .. }
             | AnnounceSize { .. }
-            | AnnounceAppend { .. }
-            | OrderedSize { .. }
     )
 }
 
@@ -508,9 +405,6 @@ async fn await_leader(links: &mut watch::Receiver<Link>, interruptible: bool) ->
         match &*links.borrow_and_update() {
             Link::Joined(joined) => return Ok(joined.clone()),
             Link::Ended(error) => return Err(error.clone()),
-            Link::Searching if interruptible && GIVES_UP_WITHOUT_LEADER.with(|it| it.get()) => {
-                return Err(meta::Error::NotLeader.into());
-            }
             Link::Searching if interruptible => interrupt::check()?,
             Link::Searching => {}
         }

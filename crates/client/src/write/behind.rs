@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use catena_os::Mutex;
 use catena_types::{Epoch, Layout};
+use parking_lot::Mutex;
 
 use super::dirty::{Dirty, Outgoing, View};
 use super::outbox::{ChunkBuffer, Outbox};
@@ -24,7 +24,6 @@ pub(super) struct WriteBehind<'state> {
 pub(super) struct Sends {
     pub cancelled: AtomicBool,
     pub striping: Mutex<Striping>,
-    pub turn: catena_wire::Turn,
 }
 
 impl ChunkBuffer<Dirty, Arc<Outgoing>> {

@@ -9,13 +9,13 @@
 //! goes on until meta has published or dropped it. An interrupted caller withdraws the record before it returns.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use catena_os::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use catena_os::{Mutex, clock, thread};
-use catena_types::{Buffer, ChainId, Feature, Moment, Patch, Payload, Refusal, Stripe};
+use catena_types::{Buffer, ChainId, Moment, Patch, Payload, Refusal, Stripe};
 use catena_wire::meta::{self, Operation, Placement, PlacementOutcome, Reply, Serial};
+use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::pending_appends::{EarlierAppends, Record};
@@ -32,8 +32,6 @@ use crate::{Error, Interrupt, Result, interrupt};
 pub(super) const MIN_DIRECT_BYTES: usize = 512 << 10;
 
 const STRIPE_WIDTH: usize = 64;
-/// How many chunks of one record are written at once.
-const MAX_PARALLEL_PIECES: usize = 16;
 const MAX_STRIPE_AGE: Duration = Duration::from_millis(500);
 const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
 /// Longer than a chain's failover. Giving up makes every appender of the file write its records again.
@@ -75,8 +73,7 @@ impl Core {
         let (oldest, may_return_early) = (earlier.oldest, may_return_early && credit.is_some());
         let outcome = Guard::unlocked(state, || {
             let ticket = Arc::new(inode.session.ticket());
-            let record =
-                Record { bytes, offset: None, is_direct: true, ticket, _credit: credit.map(Arc::new) };
+            let record = Record { bytes, is_direct: true, ticket, _credit: credit.map(Arc::new) };
             let (progress, updates) = mpsc::sync_channel(2);
             let (ticket, serial, length) =
                 (record.ticket.clone(), Arc::<Mutex<_>>::default(), record.bytes.len());
@@ -141,7 +138,8 @@ fn withdraw(inode: &Inode, ticket: &Ticket, serial: Serial, length: usize) -> Re
     };
     match inode.session.withdraw(ticket, operation) {
         Ok(Reply::Appended { offset }) => Ok(offset),
-        Ok(_) => Err(Error::unexpected_reply()),
+        // An earlier release of meta keeps the record.
+        Ok(_) => Err(meta::Error::Unfinished.into()),
         Err(error) if error.is(meta::Error::Withdrawn) => {
             forget_record(inode, serial);
             Err(Errno::INTR.into())
@@ -185,7 +183,7 @@ impl DirectAppend {
         };
         let add_pending = |reply: &Reply| match *reply {
             Reply::OrderedDirect { ordered, as_of, .. } => {
-                core.add_pending(inode, record, (ordered, None), as_of, *oldest)
+                core.add_pending(inode, record, ordered, as_of, *oldest)
             }
             _ => true,
         };
@@ -215,10 +213,10 @@ impl DirectAppend {
                 last_outcome: report,
             })? {
                 Reply::Placed(placement) => {
-                    let began = clock::now();
+                    let began = Instant::now();
                     report = Some((placement.id, self.fill(&placement, &mut refusals, silence_timeout)));
                     // Another host may choose the next chains too, and this write may have been merely slow.
-                    if clock::since(began) >= silence_timeout {
+                    if began.elapsed() >= silence_timeout {
                         silence_timeout *= 2;
                     }
                 }
@@ -234,8 +232,7 @@ impl DirectAppend {
         let write = |&piece: &Piece| {
             self.write_piece(placement, piece, bytes.slice(piece.in_buffer(offset)), silence_timeout)
         };
-        let mut outcomes = pieces.chunks(MAX_PARALLEL_PIECES).flat_map(|some| in_parallel(some, write));
-        let Some(error) = outcomes.find_map(Result::err) else {
+        let Some(error) = in_parallel(&pieces, write).into_iter().find_map(Result::err) else {
             let is_unhealthy = |chain| !self.core.io.chunks.looks_healthy(chain);
             return PlacementOutcome::Written {
                 has_unhealthy_chain: placement.chunks.chains().into_iter().any(is_unhealthy),
@@ -250,8 +247,8 @@ impl DirectAppend {
         PlacementOutcome::Refused { is_full: error.is_errno(Errno::NOSPC) }
     }
 
-    /// Fails with `EINTR` if the chain lacks copies, or if the chunk is new and its chain has been down for a while. Meta
-    /// can then put the chunk on another chain.
+    /// Fails with `EINTR` if the chunk is new and its chain has been down for a while, so that meta can choose another
+    /// chain.
     fn write_piece(
         &self,
         placement: &Placement,
@@ -266,13 +263,8 @@ impl DirectAppend {
         let mut chunk = self.inode.state.lock().frozen.locate(self.inode.id, piece.index, place);
         chunk.part = catena_types::FilePart::before_append(placement.dense_size, piece.index);
         let payload = Payload::checksummed(piece.offset, bytes);
-        let began = clock::now();
-        let chunks = &self.core.io.chunks;
-        let gives_up = || {
-            create && self.should_move(place.chain, clock::since(began), silence_timeout)
-                || chunks.substitute_for(place.chain, &[]).is_some()
-                    && chunks.format_level().allows(Feature::MovedChunks)
-        };
+        let began = Instant::now();
+        let gives_up = || create && self.should_move(place.chain, began.elapsed(), silence_timeout);
         self.core.io.interruptibly_unless(&gives_up, |deadline| {
             self.core.io.write(chunk, placement.epoch, (patch, create), &payload, deadline)
         })
@@ -307,7 +299,7 @@ impl DirectAppend {
             if !chains.is_empty() {
                 return Ok(chains.into());
             }
-            thread::sleep(PAUSE_WITHOUT_CHAINS);
+            std::thread::sleep(PAUSE_WITHOUT_CHAINS);
         }
         Err(Error::stopped())
     }

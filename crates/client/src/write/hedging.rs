@@ -16,10 +16,6 @@ const HEDGES_FOR_EACH_WRITE: f64 = 0.025;
 const HEDGE_BURST: f64 = 4.0;
 /// A write that takes this many times the threshold is hedged even if the hedge budget is used up.
 const FORCED_HEDGE_FACTOR: u32 = 2;
-/// A write that has taken this long, and `OVERDUE_FACTOR` times as long as its peers, is hedged whatever else holds. Its
-/// second copy then ends within the limit on a stall, even among saturated links.
-const OVERDUE_AFTER: Duration = Duration::from_millis(1500);
-const OVERDUE_FACTOR: u32 = 2;
 
 /// Decides when a write is late, by comparing it with its *peers*: the writes that this client has recently finished.
 /// When all writes are slow together, none is late.
@@ -28,8 +24,6 @@ pub struct Hedging {
     finished: VecDeque<Finished>,
     pub(super) under_way: usize,
     debt: f64,
-    /// When a write without peers was last hedged.
-    last_scout: Option<Moment>,
 }
 
 /// What may explain a write's lag, other than its chain.
@@ -66,9 +60,6 @@ impl Hedging {
         let is_peer = |peer: &&Finished| peer.bytes >= bytes / 2 && began - peer.at <= MAX_PEER_AGE;
         let mut peers: Vec<_> = self.finished.iter().filter(is_peer).map(|peer| peer.took).collect();
         peers.sort_unstable();
-        if now - began >= OVERDUE_AFTER && self.is_overdue(&peers, began, now) {
-            return true;
-        }
         // The first writes of a burst to finish are its quickest, so they do not show the median yet.
         let lag = match peers.get(peers.len().max(self.under_way.min(PEERS_KEPT)) / 2) {
             Some(&median) if peers.len() >= PEERS_NEEDED => median * LAG_FACTOR + LAG_SLACK,
@@ -86,18 +77,6 @@ impl Hedging {
         let is_affordable = exemption != Exemption::FullLinks && self.debt + 1.0 <= HEDGE_BURST;
         self.debt += f64::from(is_affordable);
         is_affordable || exemption == Exemption::None || now - began >= lag * FORCED_HEDGE_FACTOR
-    }
-
-    /// Without `peers`, only a second copy can tell a poor link from a slow network. So one of the writes that are waiting is
-    /// hedged, as a *scout*, and becomes the others' peer.
-    fn is_overdue(&mut self, peers: &[Duration], began: Moment, now: Moment) -> bool {
-        if peers.is_empty() {
-            let may_scout = self.last_scout.is_none_or(|last| last + OVERDUE_AFTER / 4 < began);
-            self.last_scout = if may_scout { Some(now) } else { self.last_scout };
-            return may_scout;
-        }
-        self.under_way <= peers.len().max(PEERS_NEEDED + 1)
-            && now - began > peers[peers.len() / 2] * OVERDUE_FACTOR
     }
 }
 
@@ -119,20 +98,6 @@ mod tests {
         hedging
     }
 
-    /// Nothing has finished, and one of the writes has been hedged to find out why.
-    fn with_a_scout(under_way: usize) -> Hedging {
-        let mut hedging = Hedging { under_way, ..Hedging::default() };
-        assert!(hedging.should_hedge(BYTES, at(0), at(2000), Exemption::FullLinks));
-        hedging
-    }
-
-    #[test]
-    fn among_full_links_a_write_is_hedged_at_twice_its_peers_time() {
-        let mut hedging = after_peers_that_took(1000);
-        assert!(!hedging.should_hedge(BYTES, at(0), at(1900), Exemption::FullLinks));
-        assert!((0..100).all(|_| hedging.should_hedge(BYTES, at(0), at(2100), Exemption::FullLinks)));
-    }
-
     #[test]
     fn a_write_lags_only_when_its_peers_are_quicker() {
         assert!(after_peers_that_took(20).should_hedge(BYTES, at(0), at(100), Exemption::Chance));
@@ -141,7 +106,7 @@ mod tests {
 
     #[test]
     fn a_burst_that_is_slow_all_over_is_not_hedged() {
-        let mut hedging = with_a_scout(32);
+        let mut hedging = Hedging { under_way: 32, ..Hedging::default() };
         assert!(!hedging.should_hedge(BYTES, at(0), at(5000), Exemption::Chance));
         (0..8).for_each(|_| hedging.note_finished(BYTES, at(0), at(500)));
         assert!(!hedging.should_hedge(BYTES, at(0), at(5000), Exemption::Chance));
@@ -151,7 +116,7 @@ mod tests {
 
     #[test]
     fn a_few_writes_that_share_a_slow_link_are_not_hedged_before_or_after_the_first_ends() {
-        let mut hedging = with_a_scout(4);
+        let mut hedging = Hedging { under_way: 4, ..Hedging::default() };
         assert!(!hedging.should_hedge(BYTES, at(0), at(9000), Exemption::Chance));
         assert!(hedging.should_hedge(BYTES, at(0), at(9000), Exemption::None));
         hedging.note_finished(BYTES, at(0), at(10_000));
@@ -160,9 +125,9 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_write_is_hedged_but_only_once_if_links_are_full() {
+    fn a_lone_write_is_hedged_unless_links_are_full() {
         assert!(Hedging::default().should_hedge(BYTES, at(0), at(5000), Exemption::Chance));
-        assert!(!with_a_scout(1).should_hedge(BYTES, at(2010), at(60_000), Exemption::FullLinks));
+        assert!(!Hedging::default().should_hedge(BYTES, at(0), at(5000), Exemption::FullLinks));
     }
 
     #[test]

@@ -1,18 +1,10 @@
 //! Appends that are longer than one write of the client.
 //!
-//! A record that is all in this process's memory is one [direct append](super::direct_appends), even for an owner.
-//!
-//! The kernel hands over a record in steps. They stay together if this client owns the file from the first to the last. So
-//! they ask for ownership, and a recall waits for the last step. If ownership has ended all the same, and the file has
-//! changed, the next step fails.
+//! Their steps stay together if this client owns the file from the first to the last. So they ask for ownership, and a recall
+//! waits for the last step. If ownership has ended all the same, and the file has changed, the next step fails.
 
 use std::sync::Arc;
 
-use catena_wire::meta::{self, MAX_DIRECT_APPEND_BYTES};
-use rustix::io::Errno;
-
-use crate::client::Core;
-use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode};
 use crate::{Client, Error, Handle, Result};
 
@@ -41,11 +33,6 @@ impl LongAppends {
         self.current.as_ref().is_some_and(|current| current.handle == handle)
     }
 
-    /// Whether a write through the handle is a step other than the first.
-    pub fn goes_on(&self, handle: Handle) -> bool {
-        self.current.as_ref().is_some_and(|current| current.handle == handle && current.size.is_some())
-    }
-
     /// Call as the owner, before a write.
     pub fn check_unbroken(&self, handle: Handle, size: u64) -> Result<()> {
         match self.current {
@@ -72,31 +59,6 @@ impl Client {
         state.long_appends.current = Some(Current { handle, size: None });
         drop(state);
         Ok(LongAppend(inode))
-    }
-}
-
-impl Core {
-    /// Returns the record's offset, once it is durable. `bytes` are read only while the file is unlocked.
-    pub(super) fn append_whole(
-        self: &Arc<Self>,
-        file: &OpenFile,
-        state: &mut Guard<'_>,
-        bytes: &[u8],
-    ) -> Result<u64> {
-        let too_long = |limit| Error::new(Errno::MSGSIZE, format!("one append can have at most {limit}"));
-        if bytes.len() as u64 > MAX_DIRECT_APPEND_BYTES {
-            return Err(too_long("16 GiB"));
-        }
-        // The record must not land if an earlier write of this host's is lost.
-        self.step_down(&file.inode, state)?;
-        file.inode.wait_while(state, |state| state.pending_appends.keeps_lost_records())?;
-        file.check_appends(state)?;
-        match self.append_shared(&file.inode, state, bytes, false) {
-            Err(error) if error.is(meta::Error::Invalid) => {
-                Err(too_long("16 MiB until the meta servers have been upgraded"))
-            }
-            outcome => outcome,
-        }
     }
 }
 

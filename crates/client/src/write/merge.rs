@@ -20,18 +20,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_os::thread;
 use catena_types::{Buffer, InodeId, Moment};
-use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, Unsynced, Want};
+use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, Want};
 use rustix::io::Errno;
 
-use super::{MAX_STEP_BYTES, range_of};
+use super::{MAX_STEP_BYTES, owner, range_of};
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, pieces};
-use crate::{Client, Error, Handle, Result, StalledPages, interrupt};
+use crate::{Client, Error, Handle, Result, interrupt};
 
 /// Waiting write-backs fill a queue in the kernel that all files need. After this long their pages are dropped, so that
 /// all can be answered and no more can come.
@@ -41,11 +40,6 @@ const MAX_ANSWER_TIME: Duration = Duration::from_secs(2);
 const MAX_HELD_FOR_READERS: u64 = 16;
 const FIRST_READERS_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_READERS_INTERVAL: Duration = Duration::from_millis(200);
-/// Two hosts' kernels can each write nothing back until the write-back that is held for the other has been answered. After this
-/// long that write-back fails, although it is still applied.
-const MAX_STALL_BESIDE_HELD: Duration = Duration::from_secs(30);
-const STILL_MAPPED: &str = "stores to a mapping were kept, but another host that has unsynced stores too may still show the \
-                            older bytes; sync the file again";
 
 /// Changes the file's present bytes into those to be written, or says why that cannot be done. It may run more than once.
 pub type Merge = Box<dyn Fn(&mut [u8], Rivals) -> Result<(), &'static str> + Send + Sync>;
@@ -79,8 +73,6 @@ pub(crate) struct WriteBacks {
     readers_asked: Option<u64>,
     /// The same, once they do. Other hosts may have been told so too, and then have stores that come after ours.
     readers_wait: Option<u64>,
-    /// The same, if the write-back that was held for them must fail.
-    readers_missed: Option<u64>,
 }
 
 struct WriteBack {
@@ -220,7 +212,7 @@ impl Client {
     pub fn record_lost_stores(&self, inode: InodeId) {
         let Some(inode) = self.core.inodes.get(inode) else { return };
         let error = Error::io("a read filled a page of a mapping after the kernel had dropped that page");
-        inode.state.lock().record_loss(error, Unsynced::Writes);
+        owner::record_dropped_writes(&inode, &mut inode.state.lock(), error);
     }
 }
 
@@ -247,12 +239,7 @@ impl Core {
             let WriteBacks { readers_asked, readers_wait, applied, .. } = state.write_backs;
             let is_held = is_first || (readers_wait != round && number <= applied + MAX_HELD_FOR_READERS);
             is_unseen(state) && readers_asked == round && is_held
-        })?;
-        if is_first && state.write_backs.readers_missed == round {
-            Err(Error::io(STILL_MAPPED))
-        } else {
-            Ok(())
-        }
+        })
     }
 
     /// Asks meta until other hosts' reads wait, and their pages have gone, or the session has ended. The write-back of `held`
@@ -267,25 +254,16 @@ impl Core {
             inode.changed.notify_all();
         };
         let (mut has_dropped_pages, mut interval) = (false, FIRST_READERS_INTERVAL);
-        let (mut stalled_at, mut stalled) = (None, StalledPages::Await);
         while is_needed(&inode.state.lock()) {
             match inode.session.call(Operation::CheckReadersWait { inode: inode.id, has_dropped_pages }) {
                 // The other host's drop may be waiting for this one.
                 Ok(Reply::StillMapped) if !has_dropped_pages => {
                     answer_others(&mut inode.state.lock());
-                    if stalled_at.is_some_and(|at| Moment::now() >= at + MAX_STALL_BESIDE_HELD) {
-                        inode.state.lock().write_backs.readers_missed = round;
-                        break;
-                    }
-                    let drop_others = self.inodes.invalidator.drop_other_pages.get();
-                    has_dropped_pages = drop_others.is_none_or(|it| it(inode.id, held.clone(), stalled));
-                    // If only this host's drop has stalled, meta's next answer lets the write-back go. Going around is dear,
-                    // so it is tried once.
-                    stalled = if stalled_at.is_none() { StalledPages::GoAround } else { StalledPages::Await };
-                    (stalled_at, interval) = (stalled_at.or(Some(Moment::now())), FIRST_READERS_INTERVAL);
+                    self.inodes.invalidator.drop_other_pages.get().inspect(|it| it(inode.id, held.clone()));
+                    (has_dropped_pages, interval) = (true, FIRST_READERS_INTERVAL);
                 }
                 Ok(Reply::StillRead | Reply::StillMapped) => {
-                    thread::sleep(interval);
+                    std::thread::sleep(interval);
                     interval = MAX_READERS_INTERVAL.min(2 * interval);
                 }
                 _ => break,
@@ -411,7 +389,7 @@ impl Core {
 /// Removes the first `count` write-backs from the queue.
 fn finish(inode: &Inode, state: &mut State, count: usize, outcome: Result<()>) {
     if let Err(error) = outcome {
-        state.record_loss(error.for_open_file(), Unsynced::Writes);
+        owner::record_dropped_writes(inode, state, error.for_open_file());
         state.drop_pages(true);
     }
     state.write_backs.queue.drain(..count);

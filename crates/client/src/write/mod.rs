@@ -4,7 +4,7 @@
 //! commit. A [`shared`] file is written through, except in the [`ranges`] that a writer has leased. Meta chooses the
 //! lease mode, and may change it between any two calls.
 
-mod append_leases;
+mod appenders;
 mod appends;
 mod behind;
 mod copy_on_write;
@@ -13,10 +13,8 @@ mod dirty;
 mod durable_eof;
 mod hedging;
 mod holes;
-mod interest;
 mod long_appends;
 mod merge;
-mod moves;
 pub mod outbox;
 mod owner;
 mod owner_state;
@@ -27,40 +25,38 @@ mod quota;
 pub mod race;
 mod range_leases;
 mod ranges;
-mod reentry;
-mod reopened;
 mod resources;
 mod send;
 mod shared;
-mod small_writes;
 mod stalls;
 pub(crate) mod stores;
 mod streams;
 mod striping;
 pub(crate) mod truncates;
-mod window;
+mod writers;
 mod zero_copy;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use catena_types::{Buffer, CHUNK_BYTES, Lendable, MAX_FILE_BYTES};
+pub(crate) use appenders::Appenders;
+use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Unsynced, Want};
 pub use hedging::{Exemption, Hedging};
-pub(crate) use interest::Interests;
 pub use long_appends::LongAppend;
 pub(crate) use long_appends::{LongAppends, await_last_part};
 pub(crate) use merge::WriteBacks;
 pub use merge::{Merge, Rivals};
+pub(crate) use owner::record_dropped_writes;
 pub(crate) use owner_state::Owner;
 pub(crate) use pending_appends::PendingAppends;
 pub(crate) use range_leases::RangeLeases;
-pub(crate) use reopened::Reopened;
 pub(crate) use resources::WriteResources;
 use rustix::io::Errno;
 pub use shared::in_parallel;
 pub(crate) use streams::Streams;
 pub(crate) use truncates::Truncates;
+pub(crate) use writers::WriterReports;
 pub use zero_copy::ZeroCopyBuffer;
 
 use self::ranges::LeaseRequests;
@@ -126,17 +122,11 @@ pub struct WriteOptions<'caller> {
     pub zero_copy: Option<&'caller ZeroCopyBuffer>,
     /// The caller will call [`Client::sync_own_writes`] before it tells anyone that the write has succeeded.
     pub ends_with_sync: bool,
-    /// The descriptor has `O_APPEND`, so the write counts as an append unless it turns out not to be one.
-    pub has_o_append: bool,
 }
 
 /// What a write leaves unsynced when it returns.
-pub(crate) fn unsynced_by(is_synchronous: bool, is_append: bool) -> Unsynced {
-    match (is_synchronous, is_append) {
-        (true, _) => Unsynced::Nothing,
-        (false, true) => Unsynced::Appends,
-        (false, false) => Unsynced::Writes,
-    }
+pub(crate) fn unsynced_by(is_synchronous: bool) -> Unsynced {
+    if is_synchronous { Unsynced::Nothing } else { Unsynced::Writes }
 }
 
 impl KernelOffset<'_> {
@@ -176,54 +166,34 @@ impl Client {
         if bytes.len() > MAX_STEP_BYTES {
             return Err(Errno::INVAL.into());
         }
-        self.change_or_append(handle, write_options.has_o_append, |file| {
+        self.change(handle, |file| {
             write_options.accepted.take_if(|_| file.options.sync || write_options.ends_with_sync);
             self.core.write(file, Position::FromKernel(kernel_offset), bytes, write_options).map(drop)
         })
     }
 
-    /// Writes at the true end of the file, and returns where that was. The record is stored in one piece or not at all,
-    /// whoever else appends. One of over 16 GiB gives `EMSGSIZE`.
+    /// Writes at the true end of the file, and returns where that was. Up to 16 MiB stay in one piece,
+    /// whoever else appends.
     pub fn append(&self, handle: Handle, bytes: &[u8]) -> Result<u64> {
-        self.change_or_append(handle, true, |file| match bytes.len() {
-            0 => Ok(self.core.status(&file.inode)?.size),
-            1..=MAX_STEP_BYTES => self.core.write_copy(file, Position::End, bytes),
-            _ => self.core.write(file, Position::End, bytes, WriteOptions::default()),
+        self.change(handle, |file| {
+            let mut steps = bytes.chunks(MAX_STEP_BYTES);
+            let Some(first) = steps.next() else { return Ok(self.core.status(&file.inode)?.size) };
+            let offset = self.core.write_copy(file, Position::End, first)?;
+            steps
+                .try_for_each(|step| self.core.write_copy(file, Position::End, step).map(drop))
+                .map_err(Error::after_partial_change)?;
+            Ok(offset)
         })
     }
 
     fn change<T>(&self, handle: Handle, change: impl FnOnce(&OpenFile) -> Result<T>) -> Result<T> {
-        self.change_or_append(handle, false, change)
-    }
-
-    fn change_or_append<T>(
-        &self,
-        handle: Handle,
-        is_append: bool,
-        change: impl FnOnce(&OpenFile) -> Result<T>,
-    ) -> Result<T> {
         let file = self.core.handles.writable(handle)?;
-        // The kernel turns the error of a later step into a short count.
-        let can_tell = is_append && !file.inode.state.lock().long_appends.goes_on(handle);
-        self.change_file(&file, is_append, change).inspect_err(|error| {
-            if can_tell && !error.is_errno(Errno::AGAIN) && !error.is_errno(Errno::INTR) {
-                self.core.handles.record_told(&file);
-            }
-        })
-    }
-
-    fn change_file<T>(
-        &self,
-        file: &OpenFile,
-        is_append: bool,
-        change: impl FnOnce(&OpenFile) -> Result<T>,
-    ) -> Result<T> {
         self.core.check_running()?;
         let mut state = file.inode.state.lock();
-        file.check_change(&state, is_append)?;
-        self.core.check_no_lost_lock(&mut state, Some(file))?;
+        file.check_writes(&state)?;
+        self.core.check_no_lost_lock(&mut state)?;
         drop(state);
-        let outcome = change(file).map_err(Error::for_open_file);
+        let outcome = change(&file).map_err(Error::for_open_file);
         let value = outcome.inspect_err(|error| {
             // `EAGAIN` refuses a write of unknown kind before it begins, so the handle stays usable.
             if !error.is_errno(Errno::AGAIN) {
@@ -231,7 +201,7 @@ impl Client {
             }
         })?;
         if file.options.sync {
-            self.sync_own_writes(file.handle)?;
+            self.sync_own_writes(handle)?;
         }
         self.core.check_running().map(|()| value)
     }
@@ -263,8 +233,6 @@ struct Write<'caller> {
     recalls: u32,
     /// The write has given up an ownership with a dirty tail, so that meta would try the trim again.
     has_asked_for_trim: bool,
-    /// The write has been considered for [`Core::write_at_end`].
-    has_tried_end: bool,
 }
 
 impl Write<'_> {
@@ -272,21 +240,8 @@ impl Write<'_> {
         self.file.options.sync || self.write_options.ends_with_sync || self.must_commit
     }
 
-    /// True at most once.
-    fn may_try_end(&mut self) -> bool {
-        !std::mem::replace(&mut self.has_tried_end, true) && !self.is_append() && !self.is_synchronous()
-    }
-
-    fn is_append(&self) -> bool {
-        match self.position {
-            Position::At(_) => false,
-            Position::End | Position::AnyEnd => true,
-            Position::FromKernel(offset) => self.write_options.has_o_append && offset.expected_size.is_some(),
-        }
-    }
-
     fn unsynced(&self) -> Unsynced {
-        unsynced_by(self.is_synchronous(), self.is_append())
+        unsynced_by(self.is_synchronous())
     }
 
     /// Moves past the first `length` bytes, which have been written. Returns the offset if they were the last.
@@ -301,7 +256,7 @@ impl Core {
     /// of this very file, and the page fault then waits for a recall that needs the lock.
     fn write_copy(self: &Arc<Self>, file: &OpenFile, position: Position, bytes: &[u8]) -> Result<u64> {
         let memory_bytes = Buffer::allocated_for(bytes.len());
-        let copy = ZeroCopyBuffer { bytes: Buffer::copy_of(bytes).freeze_lendable(), memory_bytes };
+        let copy = ZeroCopyBuffer { bytes: Buffer::copy_of(bytes).freeze(), memory_bytes };
         self.write(file, position, &copy.bytes, WriteOptions { zero_copy: Some(&copy), ..Default::default() })
     }
 
@@ -315,8 +270,8 @@ impl Core {
     ) -> Result<u64> {
         let state = &mut file.inode.state.lock();
         file.inode.await_write_backs(state)?;
-        if state.interests.is_closed() {
-            file.inode.declare_interest(state)?;
+        if state.writer_reports.is_closed() {
+            file.inode.become_writer(state)?;
         }
         let progress = Progress::default();
         let mut write = Write {
@@ -331,7 +286,6 @@ impl Core {
             must_commit: false,
             recalls: 0,
             has_asked_for_trim: false,
-            has_tried_end: false,
         };
         let is_part = state.long_appends.is_through(file.handle);
         if is_part {
@@ -346,13 +300,8 @@ impl Core {
             error.after_change_if(write.bytes.len() < bytes.len() || write.progress.has_begun())
         })?;
         if write.must_commit {
-            // As a sharer, this host would not have to commit its next such write.
-            let is_log = write.want != Want::Own
-                && !state.pages.may_exist
-                && offset + bytes.len() as u64 == state.attributes.size;
-            let commit = if is_log { Self::step_down } else { Self::sync };
-            self.committing(&file.inode, state, commit).map_err(Error::after_partial_change)?;
-            file.check_change(state, write.is_append())?;
+            self.committing(&file.inode, state, Self::sync).map_err(Error::after_partial_change)?;
+            file.check_writes(state)?;
         }
         let end = write.position.offset().map(|offset| offset + write.bytes.len() as u64);
         self.announce_size(&file.inode, state, end);
@@ -367,21 +316,9 @@ impl Core {
             if write.position.offset().is_none() {
                 self.become_appender(file, state)?;
             }
-            if write.bytes.len() > MAX_STEP_BYTES {
-                return self.append_whole(file, state, write.bytes);
-            }
             self.lease_to_buffer(&file.inode, state, write.want, write.unsynced())?;
-            file.check_change(state, write.is_append())?;
+            file.check_writes(state)?;
             let position = write.position;
-            // At the true end, an append and a write are the same, so this needs no look at the caller.
-            if let Some(offset) = position.offset().filter(|_| state.owner.is_none() && write.may_try_end()) {
-                match self.write_at_end(&file.inode, state, offset, write.bytes) {
-                    Ok(true) => return Ok(offset),
-                    Ok(false) => {}
-                    Err(error) if error.is(meta::Error::NotAtEnd) => continue,
-                    Err(error) => return Err(error),
-                }
-            }
             let is_uncertain = matches!(position, Position::FromKernel(offset) if !offset.is_certain(state));
             if let Some(offset) = position.offset().filter(|_| !is_uncertain) {
                 state.frozen.check_not_lost(&(offset..offset.saturating_add(write.bytes.len() as u64)))?;
@@ -498,8 +435,7 @@ impl Core {
             return Ok(None);
         }
         // The write cannot be refused any more, so the mount may reply to the kernel while the bytes are being buffered.
-        if write.is_append() { state.mark_appended() } else { state.mark_unsynced() }?;
-        let changes = state.owner.as_ref().map_or(0, |owner| owner.changes);
+        state.mark_unsynced()?;
         state.owner.iter_mut().for_each(|owner| owner.last_write_bytes = range.end - range.start);
         let may_return = !write.must_commit && !state.must_announce(range.end);
         write.write_options.accepted.filter(|_| may_return).inspect(|accepted| accepted());
@@ -513,7 +449,6 @@ impl Core {
                 _ => self.buffer(inode, state, piece, bytes, &mut credit),
             }
         }
-        state.owner.iter_mut().filter(|_| write.is_append()).for_each(|owner| owner.record_append(changes));
         Ok(Some(offset))
     }
 

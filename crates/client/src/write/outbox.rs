@@ -4,11 +4,11 @@
 //! Invariants:
 //! - A chunk has at most one send in progress, so an overwrite waits until the chunk's chain is chosen. None
 //!   begins while a read of the chunk is in progress.
-//! - An index has only one race in an epoch, because the copies that lost it are being deleted, and a new copy would have
-//!   the same identifier. A later move avoids their chains.
+//! - An index is bound only once in an epoch, because the copies that lost its race are being deleted, and a new copy
+//!   would have the same identifier.
 //! - A commit names every chunk that was placed, and every loser, since the commit before.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use catena_types::sabotage::Bug;
@@ -22,8 +22,6 @@ pub struct Outbox<Dirty, Outgoing> {
     pub buffers: BTreeMap<u64, ChunkBuffer<Dirty, Outgoing>>,
     bound: Layout,
     discarded: Vec<(u64, ChainId)>,
-    /// All that were ever in `discarded`.
-    left: BTreeSet<(u64, ChainId)>,
 }
 
 /// One chunk that is dirty, is being sent or is being read.
@@ -40,12 +38,7 @@ pub struct ChunkBuffer<Dirty, Outgoing> {
 
 impl<Dirty, Outgoing> Default for Outbox<Dirty, Outgoing> {
     fn default() -> Self {
-        Self {
-            buffers: BTreeMap::new(),
-            bound: Layout::default(),
-            discarded: Vec::new(),
-            left: BTreeSet::new(),
-        }
+        Self { buffers: BTreeMap::new(), bound: Layout::default(), discarded: Vec::new() }
     }
 }
 
@@ -65,11 +58,6 @@ impl<Dirty, Outgoing: Clone> Outbox<Dirty, Outgoing> {
     /// Whether hedged writes may have left copies, which meta deletes after the next commit.
     pub fn has_losers(&self) -> bool {
         !self.discarded.is_empty()
-    }
-
-    /// The chains from which meta may be deleting a copy of this epoch's chunk at `index`.
-    pub fn chains_left(&self, index: u64) -> impl Iterator<Item = ChainId> {
-        self.left.range((index, ChainId(0))..=(index, ChainId(u32::MAX))).map(|&(_, chain)| chain)
     }
 
     /// The bytes of the chunk's next send, if that is due and may begin. An idle chunk's buffer is removed.
@@ -100,7 +88,6 @@ impl<Dirty, Outgoing: Clone> Outbox<Dirty, Outgoing> {
     pub fn end_send(&mut self, index: u64, placed: Option<Placed>, layout: &mut Layout) {
         self.buffers.entry(index).or_default().sending = None;
         if let Some(Placed { run, losers }) = placed {
-            self.left.extend(losers.iter().map(|&chain| (index, chain)));
             let losers = losers.into_iter().filter(|_| !Bug::LoserUnreported.is_on());
             self.discarded.extend(losers.map(|chain| (index, chain)));
             self.bound.bind(run.clone());
@@ -121,11 +108,11 @@ impl<Dirty, Outgoing: Clone> Outbox<Dirty, Outgoing> {
         self.buffers.range_mut(indexes).map(make_due).collect()
     }
 
-    /// Whether this chunk is dirty, and nothing else is in progress or waits for a commit.
-    pub fn has_only_chunk(&self, index: u64) -> bool {
+    /// Whether the file's first chunk is dirty, and nothing else is in progress.
+    pub fn has_only_first_chunk(&self) -> bool {
         let is_waiting =
             |buffer: &ChunkBuffer<Dirty, Outgoing>| buffer.dirty.is_some() && buffer.sending.is_none();
-        self.buffers.len() == 1 && self.buffers.get(&index).is_some_and(is_waiting) && self.bound.is_empty()
+        self.buffers.len() == 1 && self.buffers.get(&0).is_some_and(is_waiting)
     }
 
     pub fn drop_dirty(&mut self) {

@@ -3,18 +3,16 @@
 //! - A chunk's contents are what its chain has, then what is being sent, then what is dirty. The
 //!   `Outbox` decides when each send may begin.
 //! - A commit is sealed while new writes are held back and everything has been sent. So its size never falls inside one
-//!   call's bytes, and never covers a byte that is not on its chain. [Small writes](super::small_writes) have another way.
+//!   call's bytes, and never covers a byte that is not on its chain.
 //! - Once a send has failed nothing more is committed. The file goes back to its last commit, and every
 //!   handle that is open reports the failure, so a missing chunk never passes for a hole.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
-use catena_types::sabotage::Bug;
-use catena_types::{Epoch, Moment};
+use catena_types::{Epoch, Moment, Refusal};
 use catena_wire::meta::{
     self, AfterCommit, Commit, LeaseMode, Operation, Reply, SetTime, Timestamp, Unsynced, Want,
 };
@@ -28,25 +26,7 @@ use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, indexes, pieces};
 use crate::{Error, Result, interrupt};
 
-/// Linux's own file systems take their times from a clock that may advance only this often.
-const TIME_GRANULARITY: Duration = Duration::from_millis(10);
-
 impl State {
-    /// Whether an owner's `chmod` or `chown` would change nothing but a change time that is still current.
-    pub fn has_just_got(&self, changes: &meta::AttributeChanges) -> bool {
-        let (present, meta::AttributeChanges { permissions, uid, gid, .. }) = (&self.attributes, *changes);
-        let changed_at = self.owner.as_ref().and_then(|owner| owner.changed_at);
-        changed_at.is_some_and(|at| Moment::now() - at < TIME_GRANULARITY)
-            && self.names
-            && !self.is_mode_ending()
-            && (changes.size, changes.accessed, changes.modified) == (None, None, None)
-            && (permissions, uid, gid) != (None, None, None)
-            && permissions.is_none_or(|it| it == present.permissions)
-            && (uid.unwrap_or(present.uid), gid.unwrap_or(present.gid)) == (present.uid, present.gid)
-            && changes.clear_set_id.is_none_or(|rule| rule.apply(present.kind, present.permissions).is_none())
-            && changes.if_owned_by.is_none_or(|it| (it.uid, it.gid) == (present.uid, present.gid))
-    }
-
     pub(super) fn owner_at(&mut self, epoch: Epoch) -> Option<&mut Owner> {
         self.owner.as_deref_mut().filter(|owner| owner.epoch == epoch)
     }
@@ -77,7 +57,6 @@ impl State {
 
     /// For an owner that has changed these bytes. An empty range only makes the file at least that long.
     pub(super) fn record_written(&mut self, Range { start, end }: Range<u64>) {
-        self.data.loans.revoke();
         let now = Timestamp::now();
         let attributes = &mut self.attributes;
         if start > attributes.size {
@@ -87,11 +66,8 @@ impl State {
         attributes.size = attributes.size.max(end);
         (attributes.modified, attributes.changed) = (now, attributes.changed.max(now));
         if let Some(owner) = &mut self.owner {
-            owner.last_written = Moment::now();
-            owner.unsynced_since.get_or_insert(owner.last_written);
-            owner.changed_at = Some(owner.last_written);
+            owner.unsynced_since.get_or_insert_with(Moment::now);
             owner.changes += 1;
-            owner.unsynced_bytes = owner.unsynced_bytes.saturating_add(end - start);
             owner.has_grown |= grows;
             owner.has_overwritten |= overwrites;
             owner.emptied.unbind(indexes(&(start..end)));
@@ -277,10 +253,7 @@ impl Core {
     pub fn status_for_others(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<Option<(u64, Timestamp)>> {
         let state = &mut inode.state.lock();
         if state.is_mode_ending()
-            || state
-                .owner
-                .as_ref()
-                .is_some_and(|owner| owner.has_grown && !Bug::SeenSizeUnsynced.is_on() || owner.is_committing)
+            || state.owner.as_ref().is_some_and(|owner| owner.has_grown || owner.is_committing)
         {
             return self.sync(inode, state).map(|()| None);
         }
@@ -289,28 +262,14 @@ impl Core {
 
     /// Publishes the owner's size and new chunks at meta. The client stays the owner.
     pub(super) fn publish_keeping_lease(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) {
-        self.publish(inode, state, AfterCommit::Keep);
-    }
-
-    /// Makes the writes so far durable, for an owner that is still writing. Its next writes wait neither for the commit nor
-    /// for meta's consent, and so go on through an outage of meta.
-    pub fn sync_keeping_buffering(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
-        self.with_drained(inode, state, |state| self.publish(inode, state, AfterCommit::KeepBuffering))
-            .map(drop)
-    }
-
-    fn publish(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, then: AfterCommit) {
         let attributes = state.attributes;
         let Some(owner) = state.owner.as_mut().filter(|owner| owner.needs_commit() && !owner.has_failed)
         else {
             return;
         };
-        let (commit, epoch) = (owner.seal(inode.id, &attributes, then), owner.epoch);
+        let (commit, epoch) = (owner.seal(inode.id, &attributes, AfterCommit::Keep), owner.epoch);
         owner.is_draining = false;
-        if then == AfterCommit::Keep {
-            owner.quota_grant =
-                owner.quota_grant.saturating_sub(std::mem::take(&mut owner.overwritten_bytes));
-        }
+        owner.quota_grant = owner.quota_grant.saturating_sub(std::mem::take(&mut owner.overwritten_bytes));
         let (outdated, changes, copied_bytes) = (owner.durable_eofs.len(), owner.changes, owner.copied_bytes);
         state.record_durable_eof();
         inode.changed.notify_all();
@@ -336,7 +295,8 @@ impl Core {
         self.with_drained(inode, state, |state| {
             let attributes = state.attributes;
             let owner = state.owner.as_mut().expect("drained");
-            let (at_risk, mut commit) = (owner.writes_at_risk(), owner.seal(inode.id, &attributes, then));
+            let (has_writes_at_risk, mut commit) =
+                (owner.has_writes_at_risk(), owner.seal(inode.id, &attributes, then));
             let keeps_pages =
                 state.pages.are_staying && state.pages.are_leaving() && commit.after == AfterCommit::Cache;
             commit.owes_stores = !keeps_pages && state.may_have_stores();
@@ -357,7 +317,12 @@ impl Core {
                 Ok(()) => {}
                 Err(_) if then == AfterCommit::Abandon => {}
                 Err(error) => {
-                    state.record_lost_lease(error, at_risk);
+                    if has_writes_at_risk {
+                        record_dropped_writes(inode, state, error);
+                    } else {
+                        record_failure(state, error);
+                        state.save();
+                    }
                     let release = state.abandoning_release(inode.id);
                     Guard::unlocked(state, || inode.session.release(&[release]));
                 }
@@ -387,7 +352,6 @@ impl Core {
             clear_set_id: _,
             if_owned_by: None,
             then_own: _,
-            is_from_owner: _,
         } = changes
         else {
             return Ok(false);
@@ -405,7 +369,7 @@ impl Core {
         state.record_written(size..size);
         // The last chunk counts up to the size.
         state.record_allocated(0);
-        self.committing(inode, state, Self::sync).map_err(Error::after_partial_change)?;
+        self.sync(inode, state).map_err(Error::after_partial_change)?;
         state.errors.check_writes_since(&errors)?;
         Ok(true)
     }
@@ -419,13 +383,11 @@ impl Core {
         error: Error,
     ) {
         let Some(owner) = state.owner_at(epoch).filter(|owner| !owner.has_failed) else { return };
-        let lost =
-            if owner.writes_at_risk() == Unsynced::Appends { Unsynced::Appends } else { Unsynced::Writes };
         owner.has_failed = true;
         owner.sends.cancelled.store(true, Ordering::Relaxed);
         owner.outbox.drop_dirty();
         state.lease_generation += 1;
-        state.record_loss(error, lost);
+        record_dropped_writes(inode, state, error);
         inode.changed.notify_all();
         let (core, inode) = (self.clone(), inode.clone());
         self.recalls.run(move || _ = core.step_down(&inode, &mut inode.state.lock()));
@@ -461,10 +423,10 @@ pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>, unsynced: Uns
     Ok(false)
 }
 
-pub(super) fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<()> {
+fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<()> {
     let epoch = commit.epoch;
     // The commit may let another client write, which must then announce its sizes, and buffer nothing.
-    let release = commit.after.ends_ownership().then(|| state.release(inode.id));
+    let release = (commit.after != AfterCommit::Keep).then(|| state.release(inode.id));
     let reports = Vec::from_iter(release.filter(|release| release.follows || release.writer_report > 0));
     let send = || inode.session.call_releasing(reports, Operation::Commit(commit)).map(|(reply, _)| reply);
     let reply = Guard::unlocked(state, || interrupt::shielded(send))?;
@@ -472,4 +434,23 @@ pub(super) fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) 
         owner.quota_grant = quota_grant;
     }
     Ok(())
+}
+
+/// Fails the open handles, and leaves the error for the next sync through any handle.
+pub(crate) fn record_dropped_writes(inode: &Inode, state: &mut State, error: Error) {
+    tracing::warn!(inode = %inode.id, "unsynced writes are lost: {error}");
+    record_failure(state, error);
+    state.errors.record_dropped_writes();
+    state.save();
+}
+
+fn record_failure(state: &mut State, error: Error) {
+    if error.is(meta::Error::Revoked)
+        || error.is(meta::Error::SessionEnded)
+        || error.is_refusal(&Refusal::Fenced)
+    {
+        state.errors.lose();
+    } else {
+        state.errors.fail(error.for_open_file());
+    }
 }

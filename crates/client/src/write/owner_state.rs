@@ -1,6 +1,5 @@
 //! The state that a client keeps for a file while it owns it. [`super::owner`] has the operations and their invariants.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -15,8 +14,6 @@ use super::outbox::Outbox;
 pub(crate) struct Owner {
     pub epoch: Epoch,
     pub since: Moment,
-    /// The file's change time was set at this moment or later.
-    pub changed_at: Option<Moment>,
     /// The allocated size up to which the owner may grow the file without asking meta.
     pub quota_grant: u64,
     /// A thread is asking meta for a new grant, and the others wait for it.
@@ -36,11 +33,8 @@ pub(crate) struct Owner {
     pub(super) outbox: Outbox<Dirty, Arc<Outgoing>>,
     /// When writing began, since the last commit.
     pub unsynced_since: Option<Moment>,
-    pub last_written: Moment,
-    /// How much has been written since then.
-    pub(super) unsynced_bytes: u64,
     /// What meta knows may be buffered. Nothing more is, so that meta can tell what is dropped if this host is lost.
-    pub may_buffer: Unsynced,
+    pub(super) may_buffer: Unsynced,
     /// Since when meta may think that something is buffered.
     pub may_buffer_since: Option<Moment>,
     /// The size or the allocated size has grown since the last commit.
@@ -48,10 +42,8 @@ pub(crate) struct Owner {
     /// Counts the commits and proposals, each of which ends `may_buffer_since`.
     pub(super) seals: u64,
     /// Counts changes to the file, and how many of them a commit or a [proposal](super::proposal) has made durable.
-    pub changes: u64,
-    pub durable_changes: u64,
-    /// The values of `changes` before and after the latest unbroken run of appends.
-    pub(super) appends: Range<u64>,
+    pub(super) changes: u64,
+    pub(super) durable_changes: u64,
     /// A thread is preparing or making a commit or a [merge](super::merge).
     pub(super) is_committing: bool,
     /// New writes wait, so that the sends in progress can finish.
@@ -76,7 +68,6 @@ impl Owner {
         Self {
             epoch,
             since: Moment::now(),
-            changed_at: None,
             quota_grant: info.quota_grant,
             chunks: info.grant.as_ref().map_or(0, |(_, layout)| layout.chunk_count()),
             has_dirty_tail: info.has_dirty_tail,
@@ -87,15 +78,12 @@ impl Owner {
             sends: Arc::default(),
             outbox: Outbox::default(),
             unsynced_since: None,
-            last_written: Moment::ZERO,
-            unsynced_bytes: 0,
             may_buffer: Unsynced::Nothing,
             may_buffer_since: None,
             has_grown: false,
             seals: 0,
             changes: 0,
             durable_changes: 0,
-            appends: 0..0,
             is_committing: false,
             is_draining: false,
             has_failed: false,
@@ -131,21 +119,9 @@ impl Owner {
         (self.may_buffer, self.may_buffer_since, self.seals) = (Unsynced::Nothing, None, self.seals + 1);
     }
 
-    /// The changes since `changes` had the value `before` were an append.
-    pub(super) fn record_append(&mut self, before: u64) {
-        let start = if self.appends.end == before { self.appends.start } else { before };
-        self.appends = start..self.changes;
-    }
-
-    /// The writes that losing the file now would drop, or of which it would be unknown whether they were committed.
-    pub fn writes_at_risk(&self) -> Unsynced {
-        if self.durable_changes >= self.changes || self.has_failed {
-            Unsynced::Nothing
-        } else if self.appends.start <= self.durable_changes && self.appends.end == self.changes {
-            Unsynced::Appends
-        } else {
-            Unsynced::Writes
-        }
+    /// Whether losing the file now would drop writes, or leave it unknown whether they were committed.
+    pub fn has_writes_at_risk(&self) -> bool {
+        self.durable_changes < self.changes && !self.has_failed
     }
 
     pub(super) fn seal(
@@ -154,20 +130,7 @@ impl Owner {
         attributes: &meta::Attributes,
         then: AfterCommit,
     ) -> Commit {
-        if then != AfterCommit::KeepBuffering {
-            self.stop_buffering();
-        }
-        (self.has_grown, self.unsynced_bytes) = (self.has_grown && self.has_failed, 0);
-        self.seal_part(inode, attributes, then)
-    }
-
-    /// For a commit of the file as it was when it had these attributes. All its writes until then must be on their chains.
-    pub(super) fn seal_part(
-        &mut self,
-        inode: InodeId,
-        attributes: &meta::Attributes,
-        then: AfterCommit,
-    ) -> Commit {
+        self.stop_buffering();
         let epoch = self.epoch;
         let (bound, mut discarded) = self.outbox.seal();
         if self.has_failed {
@@ -188,8 +151,9 @@ impl Owner {
                 owes_stores: false,
             };
         }
+        self.has_grown = false;
         let modified = self.unsynced_since.take().map(|_| attributes.modified);
-        let emptied = self.emptied.runs().iter().filter(|_| then.ends_ownership());
+        let emptied = self.emptied.runs().iter().filter(|_| then != AfterCommit::Keep);
         let emptied = Vec::from_iter(emptied.map(|run| (run.indexes.start, run.indexes.end)));
         Commit {
             inode,

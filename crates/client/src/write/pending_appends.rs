@@ -6,9 +6,8 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{PendingAppend, Serial, Unsynced};
+use catena_wire::meta::{PendingAppend, Serial};
 
-use super::append_leases::AppendLease;
 use crate::budget::Credit;
 use crate::session::Ticket;
 
@@ -20,12 +19,6 @@ pub(crate) struct PendingAppends {
     keeper: Option<Arc<LostRecords>>,
     /// The keepers of earlier losses, for as long as such a call is unanswered.
     earlier_keepers: Vec<Weak<LostRecords>>,
-    /// While there is one, `records` has the record with which it was granted.
-    pub(super) lease: Option<AppendLease>,
-    /// The latest append lease that meta has recalled.
-    pub(super) recalled: Serial,
-    /// The latest record that is no append.
-    last_write: Serial,
 }
 
 type LostRecords = OnceLock<BTreeMap<Serial, Record>>;
@@ -43,8 +36,6 @@ pub(super) struct EarlierAppends {
 #[derive(Clone)]
 pub(super) struct Record {
     pub bytes: Bytes,
-    /// Where it must lie, if it is no append.
-    pub offset: Option<u64>,
     /// This host writes the record to the chains, and meta needs only its length.
     pub is_direct: bool,
     pub ticket: Arc<Ticket>,
@@ -54,15 +45,6 @@ pub(super) struct Record {
 impl PendingAppends {
     pub fn is_empty(&self) -> bool {
         self.records.is_empty()
-    }
-
-    /// What would be lost with these records.
-    pub fn at_risk(&self) -> Unsynced {
-        match self.oldest() {
-            None => Unsynced::Nothing,
-            Some(oldest) if oldest > self.last_write => Unsynced::Appends,
-            Some(_) => Unsynced::Writes,
-        }
     }
 
     /// When the oldest record was sent.
@@ -80,7 +62,6 @@ impl PendingAppends {
             serial,
             bytes: if record.is_direct { Bytes::new() } else { record.bytes.clone() },
             direct_length: record.is_direct.then_some(record.bytes.len() as u64),
-            offset: record.offset,
         };
         lost.chain(&self.records).map(for_join).collect()
     }
@@ -96,7 +77,6 @@ impl PendingAppends {
 
     /// Forgets all records, because one has been lost. The appends that are on their way [keep them](EarlierAppends).
     pub(super) fn lose(&mut self) {
-        self.lease = None;
         let keeper = self.keeper.take().unwrap_or_default();
         keeper.get_or_init(|| std::mem::take(&mut self.records));
         self.earlier_keepers.retain(|keeper| keeper.strong_count() > 0);
@@ -112,14 +92,7 @@ impl PendingAppends {
     }
 
     pub(super) fn insert(&mut self, serial: Serial, record: Record) {
-        if record.offset.is_some() {
-            self.last_write = self.last_write.max(serial);
-        }
         self.records.insert(serial, record);
-    }
-
-    pub(super) fn get(&self, serial: Serial) -> Option<&Record> {
-        self.records.get(&serial)
     }
 
     pub(super) fn newest(&self) -> Option<Serial> {

@@ -10,7 +10,7 @@ use super::Owner;
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, indexes, pieces};
-use crate::{Error, Result, interrupt, session};
+use crate::{Error, Result, interrupt};
 
 /// Libraries buffer this much, which is the mount's `st_blksize`, and write the rest of a file as they close it. Programs
 /// often ignore an error there. So a write that [may be such a rest](may_be_last_flush) may use the cluster's margin, and
@@ -175,14 +175,7 @@ fn ask(inode: &Inode, state: &mut Guard<'_>, missing: MissingQuota) -> Result<()
     let (epoch, seals) = (owner.epoch, owner.seals);
     let operation =
         Operation::RequestQuota { inode: inode.id, epoch, allocated_bytes, copied_bytes, room: Some(room) };
-    let call = || inode.session.call(operation.clone());
-    let answer = Guard::unlocked(state, || match session::without_awaiting_leader(call) {
-        Err(error) if error.is(meta::Error::NotLeader) => {
-            let has_room = inode.session.take_outage_room(room.new_bytes);
-            if has_room { Ok(Reply::QuotaGrant(allocated_bytes)) } else { call() }
-        }
-        answer => answer,
-    });
+    let answer = Guard::unlocked(state, || inode.session.call(operation));
     inode.changed.notify_all();
     // Another thread may have given the file up meanwhile.
     let Some(owner) = state.owner_at(epoch) else {

@@ -51,10 +51,6 @@ impl RangeLeases {
         }
     }
 
-    pub fn indexes(&self) -> impl Iterator<Item = u64> {
-        self.chunks.keys().copied()
-    }
-
     /// Whether losing the mode now would drop writes, or leave it unknown whether they were published.
     pub fn has_writes_at_risk(&self) -> bool {
         let is_all_published = self.placed.is_empty() && self.outbox.is_drained();
@@ -63,23 +59,6 @@ impl RangeLeases {
 
     pub(super) fn is_publishing(&self, indexes: &Range<u64>) -> bool {
         self.publishing.iter().any(|it| it.start < indexes.end && indexes.start < it.end)
-    }
-
-    /// Keeps these chunks from being published or written by another call, if they are all leased and free.
-    pub(super) fn try_to_hold(&mut self, indexes: &Range<u64>) -> bool {
-        let is_free = self.has_all(indexes) && !self.is_publishing(indexes);
-        self.publishing.extend(is_free.then(|| indexes.clone()));
-        is_free
-    }
-
-    /// Undoes [`Self::try_to_hold`], and returns whether the chunks are still leased.
-    pub(super) fn let_go(&mut self, indexes: &Range<u64>) -> bool {
-        self.publishing.retain(|it| it != indexes);
-        self.has_all(indexes)
-    }
-
-    fn has_all(&self, indexes: &Range<u64>) -> bool {
-        !self.has_failed && indexes.clone().all(|index| self.chunks.contains_key(&index))
     }
 
     /// `size` is the published size, as far as this client knows it.

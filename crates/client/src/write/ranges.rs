@@ -11,7 +11,6 @@
 //! - A chunk takes no write from the moment its publication begins. Afterwards it is written through, like any other.
 //! - A call's parts are written in ascending order, so a reader of a growing file never sees zeros in their place.
 //! - A call is not split into parts past the end of the file, or a `stat` could show a size at which no call ended.
-//!   [`super::reentry`] has the one exception.
 //! - Consecutive chunks past the size are published together, so losing this host leaves no hole before the new end.
 //! - Once a send has failed nothing more is published. Open handles report the failure, and meta fences the file.
 
@@ -19,11 +18,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use catena_types::sabotage::Bug;
 use catena_types::{Epoch, Moment};
-use catena_wire::meta::{self, LeaseMode, Operation, Reply, Unsynced, Want};
+use catena_wire::meta::{self, LeaseMode, Operation, Reply, Want};
 
 use super::behind::Sends;
+use super::owner::record_dropped_writes;
 use super::range_leases::{RangeLeases, Written};
 use super::shared::pinning_mode;
 use super::zero_copy::Uncopied;
@@ -97,19 +96,10 @@ impl Core {
         let buffers = !range.is_empty() && is_leased(offset / CHUNK);
         let end =
             indexes(&range).find(|&index| is_leased(index) != buffers).map_or(range.end, |it| it * CHUNK);
-        if end < range.end && end > state.attributes.size && !Bug::SizeInsideWrite.is_on() {
-            if !buffers
-                && indexes(&(end..range.end)).all(is_leased)
-                && self.may_reenter(state, write, &range, end)
-            {
-                return self.reenter(state, write, range, end);
-            }
+        if end < range.end && end > state.attributes.size {
             // The file's size would end between the parts for a while.
             write.lease_requests(state, offset).left = 0;
-            let publish = move |core: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>| {
-                core.publish_ranges(inode, state, indexes(&range))
-            };
-            return self.committing(&write.file.inode, state, publish).map(|()| None);
+            return self.publish_ranges(&write.file.inode, state, indexes(&range)).map(|()| None);
         } else if buffers {
             return self.buffer_leased(state, write, offset..end);
         }
@@ -120,18 +110,12 @@ impl Core {
 
     /// Waits for a publication of the write's chunks, or asks for a lease on its holes. Returns false if it did either,
     /// and the write must check its lease again.
-    fn prepare_leases(
-        self: &Arc<Self>,
-        state: &mut Guard<'_>,
-        write: &mut Write,
-        range: &Range<u64>,
-    ) -> Result<bool> {
+    fn prepare_leases(&self, state: &mut Guard<'_>, write: &mut Write, range: &Range<u64>) -> Result<bool> {
         let (inode, needed) = (&write.file.inode, indexes(range));
         if state.shared.ranges.as_ref().is_some_and(|ranges| ranges.is_publishing(&needed)) {
             interrupt::wait(&inode.changed, state)?;
             return Ok(false);
         }
-        let may_reenter = self.may_reenter(state, write, range, (needed.start + 1) * CHUNK);
         let requests = write.lease_requests(state, range.start);
         let is_wanted =
             |&index: &u64| state.layout.place(index).is_none() && state.leased_chunk(index).is_none();
@@ -139,22 +123,15 @@ impl Core {
             return Ok(true);
         };
         let follows_unleased = start > needed.start && state.leased_chunk(start - 1).is_none();
-        if follows_unleased
-            && start * CHUNK > state.attributes.size
-            && !(may_reenter && start == needed.start + 1 && requests.ahead > 0)
-        {
+        if follows_unleased && start * CHUNK > state.attributes.size {
             return Ok(true);
         }
         // Asking for a chunk that this client has leased would recall it.
         let end =
             (start..needed.end).find(|&index| state.leased_chunk(index).is_some()).unwrap_or(needed.end);
         let ask = |state: &mut Guard<'_>, epoch| lease(inode, state, epoch, start..end, requests.ahead);
-        let is_granted = pinning_mode(inode, state, ask);
-        if is_granted == Err(Error::abandoned()) {
-            // Meta may have leased chunks that this client would never return.
-            self.abandon_sharing(inode, state);
-        }
-        requests.left = if is_granted? { requests.left - 1 } else { 0 };
+        let is_granted = pinning_mode(inode, state, ask)?;
+        requests.left = if is_granted { requests.left - 1 } else { 0 };
         Ok(false)
     }
 
@@ -271,7 +248,7 @@ impl Core {
         ranges.has_failed = true;
         ranges.sends.cancelled.store(true, Ordering::Relaxed);
         ranges.outbox.drop_dirty();
-        state.record_loss(error, Unsynced::Writes);
+        record_dropped_writes(inode, state, error);
         inode.changed.notify_all();
         self.abandon_sharing(inode, state);
     }

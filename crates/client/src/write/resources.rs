@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use catena_os::Mutex;
 use catena_types::{Epoch, Moment, Stripe};
 use catena_wire::ThreadPool;
+use parking_lot::Mutex;
 
 use super::behind::Sends;
 use super::dirty::Outgoing;
 use super::hedging::Hedging;
 use super::stalls::Stalls;
-use super::window::{FIRST_CHUNKS, Window};
 use crate::budget::Budget;
 use crate::chunk_io::StoredChunk;
 use crate::inode::Inode;
@@ -45,9 +44,6 @@ pub(crate) struct WriteResources {
     pub(super) senders: Arc<ThreadPool>,
     /// Kept apart, so that a small write does not wait for a thread behind a checkpoint's chunks.
     pub(super) small_senders: Arc<ThreadPool>,
-    /// For a file's [only send](Send::is_alone), which its writer is likely to be waiting for.
-    pub(super) lone_senders: Arc<ThreadPool>,
-    pub(super) window: Mutex<Window>,
     pub(super) hedging: Mutex<Hedging>,
     /// Locked after an inode's state, never before.
     pub(super) overwrites: Mutex<Stalls<Send>>,
@@ -68,19 +64,8 @@ pub(super) struct Send {
     pub chunk: Option<StoredChunk>,
     /// Where the file ends, if that is in this chunk and a lost block has kept the rest from being trimmed.
     pub dirty_tail: Option<u32>,
-    /// An owner's bytes below this offset in the file may fill a gap.
-    pub gaps_end: u64,
-    /// The chains to which the chunk must not [move](super::moves), or `None` if it must stay where it is.
-    pub barred_chains: Option<Vec<catena_types::ChainId>>,
     pub bytes: Arc<Outgoing>,
     pub sends: Arc<Sends>,
-}
-
-impl Send {
-    /// Whether its file has no other send. The file's writer and each of its sends hold a reference to their [`Sends`].
-    pub fn is_alone(&self) -> bool {
-        Arc::strong_count(&self.sends) <= 2
-    }
 }
 
 impl WriteResources {
@@ -90,10 +75,8 @@ impl WriteResources {
             small_write_budget: Budget::new(SMALL_WRITE_BUDGET_BYTES),
             write_back_budget: Budget::new(WRITE_BACK_BUDGET_BYTES),
             sending_bytes: AtomicUsize::new(0),
-            senders: ThreadPool::new("sender", FIRST_CHUNKS),
+            senders: ThreadPool::new("sender", SENDERS),
             small_senders: ThreadPool::new("sender", SENDERS),
-            lone_senders: ThreadPool::new("sender", FIRST_CHUNKS),
-            window: Mutex::default(),
             hedging: Mutex::default(),
             overwrites: Mutex::default(),
             append_budget: Budget::new(MAX_PENDING_APPEND_BYTES),

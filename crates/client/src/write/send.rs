@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use catena_types::{Buffer, CHUNK_BYTES, Lendable, Moment, Patch, Payload};
+use catena_types::{Buffer, CHUNK_BYTES, Moment, Patch, Payload};
 use catena_wire::{Bulk, Processor};
 
 use super::behind::WriteBehind;
@@ -15,7 +15,6 @@ use super::outbox::may_move;
 use super::race::Placed;
 use super::range_leases::RangeLeases;
 use super::resources::{MIN_BUDGET_BYTES, SENDERS, Send};
-use super::window::Window;
 use crate::budget::Credit;
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
@@ -103,19 +102,7 @@ impl Core {
         let (place, sends) = (layout.place(index), sends.clone());
         let chunk = place.map(|place| state.frozen.locate(inode.id, index, place));
         let dirty_tail = state.dirty_tail_in(index);
-        let gaps_end = if state.owner.is_some() { state.attributes.gaps_end } else { 0 };
-        let barred_chains = state.barred_chains(index);
-        self.queue(Send {
-            inode: inode.clone(),
-            epoch,
-            index,
-            chunk,
-            dirty_tail,
-            gaps_end,
-            barred_chains,
-            bytes,
-            sends,
-        });
+        self.queue(Send { inode: inode.clone(), epoch, index, chunk, dirty_tail, bytes, sends });
         inode.changed.notify_all();
     }
 
@@ -141,30 +128,17 @@ impl Core {
         }
     }
 
-    /// Fits the number of senders to the link, adds senders and budget in place of those that stalled chains hold, and
-    /// fails the parked sends that were cancelled.
+    /// Adds sender threads and budget in place of those that stalled chains hold, and fails the parked sends that were
+    /// cancelled.
     pub fn compensate_for_stalls(self: &Arc<Self>, now: Moment) {
         let mut overwrites = self.writes.overwrites.lock();
         let stuck = overwrites.stuck(now);
         let cancelled = overwrites.take_parked_if(|send| send.sends.cancelled.load(Ordering::Relaxed));
         drop(overwrites);
-        let slow = self.writes.senders.stuck_jobs() + self.writes.lone_senders.stuck_jobs();
-        self.resize_window(|window| {
-            window.tick(stuck, now);
-            window.record_waiting(slow.saturating_sub(self.io.chunks.large_writes_in_progress()));
-        });
+        self.writes.senders.resize(SENDERS + stuck);
         self.writes.small_senders.resize(SENDERS + stuck);
         self.writes.write_budget.allow_overdraft(if stuck > 0 { MIN_BUDGET_BYTES } else { 0 });
         cancelled.iter().for_each(|send| self.finish(send, Err(Error::stopped())));
-    }
-
-    fn resize_window(&self, change: impl FnOnce(&mut Window)) {
-        let mut window = self.writes.window.lock();
-        change(&mut window);
-        let size = window.size(self.io.chunks.room_on_network());
-        self.writes.senders.resize(size);
-        // A checkpoint's first chunk is alone too.
-        self.writes.lone_senders.resize(size + 1);
     }
 
     /// Whether a write to `range` could hold its memory for as long as a chain is down. A chain counts as stalled only
@@ -181,15 +155,12 @@ impl Core {
         let (core, writers_processor) = (self.clone(), Processor::current());
         let is_small = send.bytes.runs().iter().map(|run| run.len()).sum::<usize>() <= SMALL_WRITE_BYTES
             && !send.chunk.is_some_and(StoredChunk::is_frozen);
-        let senders = if send.is_alone() { &self.writes.lone_senders } else { &self.writes.senders };
-        let sends = send.sends.clone();
-        let job = move || {
+        if is_small { &self.writes.small_senders } else { &self.writes.senders }.run(move || {
             let bulk = Bulk::for_bytes(send.bytes.runs()[0].len());
             // Leave the writer's processor free for its next call.
             bulk.iter().for_each(|_| writers_processor.migrate_away());
             core.transfer(send);
-        };
-        if is_small { self.writes.small_senders.run(job) } else { senders.run_in_turn(&sends.turn, job) }
+        });
     }
 
     fn transfer(self: &Arc<Self>, send: Send) {
@@ -215,9 +186,9 @@ impl Core {
             leave_chain();
             return self.send_new_chunk(&send, copy);
         }
-        let outcome = self.overwrite_or_move(&send, chunk);
+        let outcome = self.overwrite(&send, chunk);
         leave_chain();
-        self.finish(&send, outcome);
+        self.finish(&send, outcome.map(|()| None));
     }
 
     fn send_new_chunk(self: &Arc<Self>, send: &Send, payload: Result<Payload>) {
@@ -225,18 +196,10 @@ impl Core {
         self.finish(send, payload.and_then(place).map(Some));
     }
 
-    pub(super) fn overwrite(
-        &self,
-        send: &Send,
-        chunk: StoredChunk,
-        gives_up: &dyn Fn() -> bool,
-    ) -> Result<()> {
+    fn overwrite(&self, send: &Send, chunk: StoredChunk) -> Result<()> {
         let runs = send.bytes.runs();
         let overwrite = |payload: Payload| {
             let mut patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);
-            let piece = Piece { index: send.index, offset: patch.offset, length: patch.length };
-            let chunk =
-                if piece.start() < send.gaps_end { self.as_inside_file(piece, chunk)? } else { chunk };
             // Cutting off the dirty tail spares the servers from reading the rest of the last block.
             if send.dirty_tail == Some(patch.offset + patch.length) {
                 patch.keep = patch.offset;
@@ -244,7 +207,7 @@ impl Core {
             let cancelled = || send.sends.cancelled.load(Ordering::Relaxed);
             // In this order: a rejoin cancels the sends of a lost lease before it makes the session valid.
             let was_leased_at = |moment| send.inode.session.was_valid_at(moment) && !cancelled();
-            self.io.interruptibly_unless(&|| cancelled() || gives_up(), |deadline| {
+            self.io.interruptibly_unless(&cancelled, |deadline| {
                 self.io.patch(chunk, send.epoch, patch, &payload, deadline.under_lease(&was_leased_at))
             })
         };
@@ -263,14 +226,13 @@ impl Core {
             outcome => outcome?,
         };
         send.bytes.view().overlay(offset, &mut merged);
-        overwrite(Payload::checksummed(offset, merged.freeze_lendable()))
+        overwrite(Payload::checksummed(offset, merged.freeze()))
     }
 
     /// `outcome` says where the chunk went, if it is a new one.
     fn finish(self: &Arc<Self>, send: &Send, outcome: Result<Option<Placed>>) {
         let Send { inode, epoch, index, .. } = send;
         self.writes.sending_bytes.fetch_sub(send.bytes.memory_bytes(), Ordering::Relaxed);
-        self.resize_window(|window| window.record_finished(send.bytes.runs()[0].len()));
         let state = &mut *inode.state.lock();
         let Some(behind) = state.write_behind().filter(|it| Arc::ptr_eq(it.sends, &send.sends)) else {
             return;

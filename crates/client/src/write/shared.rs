@@ -5,11 +5,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use catena_os::thread;
-use catena_types::sabotage::Bug;
-use catena_types::{Buffer, Epoch, FilePart, Lendable, Moment, Patch, Payload, Refusal};
+use catena_types::{Buffer, Epoch, Moment, Patch, Payload, Refusal};
 use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Release, Reply};
-use rustix::io::Errno;
 
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
@@ -42,15 +39,13 @@ impl Core {
         bytes: &[u8],
         progress: &mut Progress,
     ) -> Result<()> {
-        fencing_failure(self, inode, state, |state, epoch| {
-            let range = offset..offset + bytes.len() as u64;
-            let extends = reserve(inode, state, epoch, &range)?;
-            self.store_pieces(inode, state, (epoch, extends), offset, bytes, progress)?;
-            finish_write(inode, state, epoch, extends, range)
+        fencing_failure(inode, state, |state, epoch| {
+            let extends = reserve(inode, state, epoch, &(offset..offset + bytes.len() as u64))?;
+            self.write_through(inode, state, (epoch, extends), offset, bytes, progress)
         })
     }
 
-    pub(super) fn store_pieces(
+    fn write_through(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
@@ -64,7 +59,6 @@ impl Core {
         let work: Vec<_> = work.collect::<Option<_>>().ok_or_else(Error::unexpected_reply)?;
         let outcomes = Guard::unlocked(state, || {
             in_parallel(&work, |&(piece, chunk)| {
-                let chunk = if extends { chunk } else { self.as_inside_file(piece, chunk)? };
                 self.write_piece(epoch, piece, chunk, &bytes[piece.in_buffer(offset)])
             })
         });
@@ -92,28 +86,16 @@ impl Core {
             rejoined.map_err(Error::after_partial_change)?;
             return Err(if is_fenced { meta::Error::Recalled.into() } else { error.after_partial_change() });
         }
+        let wrote = Operation::FinishWrite { inode: inode.id, reserved: extends.then(|| range.clone()) };
+        Guard::unlocked(state, || interrupt::shielded(|| inode.session.call(wrote)))?;
+        if state.mode == LeaseMode::SharedWrite(epoch) {
+            state.attributes.size = state.attributes.size.max(range.end);
+        }
         Ok(())
     }
 
-    /// For a piece that lies inside the file, which may have grown since this host's grant. The chain must know that, or it would
-    /// take a write past the chunk's end for an append, and a restore would not find the change.
-    pub(super) fn as_inside_file(&self, piece: Piece, mut chunk: StoredChunk) -> Result<StoredChunk> {
-        if piece.offset < chunk.part.length {
-            return Ok(chunk);
-        }
-        // The file may have gaps by now, so the chain can no longer check that it has the bytes from the time of the grant.
-        if let Some(offset) = chunk.part.length.checked_sub(1).filter(|_| chunk.part.is_dense) {
-            match self.io.fetch_as_writer(Piece { offset, length: 1, ..piece }, Some(chunk), &mut [0]) {
-                Err(error) if error.is_corrupt() => return Ok(chunk),
-                outcome => outcome?,
-            };
-        }
-        chunk.part = FilePart { length: piece.in_chunk().end, ..FilePart::default() };
-        Ok(chunk)
-    }
-
     fn write_piece(&self, epoch: Epoch, piece: Piece, chunk: StoredChunk, bytes: &[u8]) -> Result<()> {
-        let payload = Payload::checksummed(piece.offset, Buffer::copy_of(bytes).freeze_lendable());
+        let payload = Payload::checksummed(piece.offset, Buffer::copy_of(bytes).freeze());
         let patch = Patch::overwrite(piece.offset, piece.length);
         self.io.interruptibly(|deadline| self.io.patch(chunk, epoch, patch, &payload, deadline))
     }
@@ -143,26 +125,6 @@ impl Core {
     }
 }
 
-/// Tells meta that `range` is on its chains.
-pub(super) fn finish_write(
-    inode: &Inode,
-    state: &mut Guard<'_>,
-    epoch: Epoch,
-    extends: bool,
-    range: Range<u64>,
-) -> Result<()> {
-    if !extends && Bug::OverwriteLeavesTimes.is_on() {
-        return Ok(());
-    }
-    let wrote = Operation::FinishWrite { inode: inode.id, reserved: extends.then(|| range.clone()) };
-    let answer = Guard::unlocked(state, || interrupt::unless_killed(|| inode.session.call(wrote)));
-    answer.map_err(|error| if error.is_errno(Errno::INTR) { Error::abandoned() } else { error })?;
-    if state.mode == LeaseMode::SharedWrite(epoch) {
-        state.attributes.size = state.attributes.size.max(range.end);
-    }
-    Ok(())
-}
-
 /// Keeps the shared mode from being given up while `work` runs.
 pub(super) fn pinning_mode<T>(
     inode: &Inode,
@@ -180,27 +142,20 @@ pub(super) fn pinning_mode<T>(
 
 /// As [`pinning_mode`], for a write. If it fails and may still land, this returns only once it cannot overtake a later
 /// call. The caller's locks, on this file or any other, may pass on as soon as it has returned.
-pub(super) fn fencing_failure<T>(
-    core: &Arc<Core>,
-    inode: &Arc<Inode>,
+fn fencing_failure<T>(
+    inode: &Inode,
     state: &mut Guard<'_>,
     write: impl FnOnce(&mut Guard<'_>, Epoch) -> Result<T>,
 ) -> Result<T> {
     let outcome = pinning_mode(inode, state, write);
-    if outcome.as_ref().is_err_and(|error| *error == Error::abandoned()) {
-        // No bytes are on their way, but meta may have a reservation.
-        core.abandon_sharing(inode, state);
-    } else if state.shared.in_doubt
-        && !Bug::FailedWriteUnfenced.is_on()
-        && outcome.as_ref().is_err_and(|error| !error.is(meta::Error::Recalled))
-    {
+    if state.shared.in_doubt && outcome.as_ref().is_err_and(|error| !error.is(meta::Error::Recalled)) {
         // Meta answers for the other hosts. This one begins no call under a mode that it is giving up.
         let is_in_use =
             |state: &State| state.is_shared() && state.shared.in_doubt && !state.is_giving_up_mode;
         let _ = interrupt::shielded(|| inode.wait_while(state, is_in_use));
         let releases = vec![Release { abandon: true, ..state.release(inode.id) }];
         let call = || inode.session.call_releasing(releases, Operation::AwaitFence { inode: inode.id });
-        // This fails only if the client has stopped. The mode's release then has the file fenced.
+        // This fails only if the client has stopped, or if meta is older. The mode's release then has the file fenced.
         let _ = Guard::unlocked(state, || interrupt::shielded(call));
     }
     outcome
@@ -208,12 +163,7 @@ pub(super) fn fencing_failure<T>(
 
 /// Ensures that every chunk in `range` exists, and contains every append that has returned. Returns whether the write
 /// grows the file.
-pub(super) fn reserve(
-    inode: &Inode,
-    state: &mut Guard<'_>,
-    epoch: Epoch,
-    range: &Range<u64>,
-) -> Result<bool> {
+fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64>) -> Result<bool> {
     // Only an owner can put a copy in the place of a frozen chunk.
     if indexes(range).filter_map(|index| state.locate(index)).any(StoredChunk::is_frozen) {
         return Err(meta::Error::NeedsOwnership.into());
@@ -246,11 +196,11 @@ pub(super) fn reserve(
 /// item for which no thread can be started.
 pub fn in_parallel<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
     let Some((last, others)) = items.split_last() else { return Vec::new() };
-    thread::scope(|scope| {
+    std::thread::scope(|scope| {
         let work = &work;
         let start = |item| {
             let interrupt = interrupt::current();
-            thread::Builder::new()
+            std::thread::Builder::new()
                 .spawn_scoped(scope, move || interrupt.guard(|| work(item)))
                 .map_err(|_| item)
         };

@@ -1,13 +1,12 @@
 //! Keeps a chain that takes no writes from holding up the writes to all others.
 //!
-//! A new chunk is redirected from such a chain, but an overwrite waits unless its chunk can [move](super::moves), and
-//! holds a sender thread and memory meanwhile.
-//! So a chain that has finished no overwrite for a while counts as *stalled*: the threads that it holds are
+//! A new chunk is redirected from such a chain, but an overwrite must wait for it, and holds a sender thread and memory
+//! meanwhile. So a chain that has finished no overwrite for a while counts as *stalled*: the threads that it holds are
 //! replaced, further sends to it are parked without a thread, and its writers get no more memory once memory is short.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
-use catena_os::collections::HashMap;
 use catena_types::{ChainId, Moment};
 
 const STALLED_AFTER: Duration = Duration::from_secs(1);
@@ -29,7 +28,7 @@ impl<S> Traffic<S> {
 
 impl<S> Default for Stalls<S> {
     fn default() -> Self {
-        Self(HashMap::default())
+        Self(HashMap::new())
     }
 }
 

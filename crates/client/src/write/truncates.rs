@@ -5,10 +5,9 @@
 //! size. Meta lets no other host in between, and its reply grants ownership. Recalls wait for the drop, as always.
 
 use std::sync::Arc;
+use std::thread::ThreadId;
 use std::time::Duration;
 
-use catena_os::thread;
-use catena_os::thread::ThreadId;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, AfterCommit, InodeInfo, Operation, Reply};
 
@@ -39,7 +38,7 @@ impl Truncates {
     }
 
     pub fn is_this_threads(&self) -> bool {
-        self.threads.contains(&thread::current_id())
+        self.threads.contains(&std::thread::current().id())
     }
 }
 
@@ -54,7 +53,7 @@ impl Client {
     /// make no call that needs a recall to be answered, and must not wait for a page read.
     pub fn while_truncating<T>(&self, inode: InodeId, serve: impl FnOnce() -> T) -> T {
         let Ok(inode) = self.core.inode(inode) else { return serve() };
-        let thread = thread::current_id();
+        let thread = std::thread::current().id();
         let (mut state, began) = (inode.state.lock(), Moment::now());
         while state.pages.reads_began.first().is_some_and(|&read| read + STARVED_AFTER < began)
             && Moment::now() < began + MAX_TURN_OF_READS
@@ -62,7 +61,6 @@ impl Client {
             inode.changed.wait_for(&mut state, Duration::from_millis(1));
         }
         state.pages.truncates.threads.push(thread);
-        state.data.loans.revoke();
         drop(state);
         let outcome = serve();
         inode.state.lock().pages.truncates.threads.retain(|&other| other != thread);
@@ -128,7 +126,7 @@ impl Core {
         self.inodes.end_names(inode.id, state);
         let (changes, lease_generation) =
             (meta::AttributeChanges { then_own: true, ..changes }, state.lease_generation);
-        let operation = Operation::SetAttributes { inode: inode.id, changes, entry: None };
+        let operation = Operation::SetAttributes { inode: inode.id, changes };
         state.pages.truncates.is_at_meta = true;
         let answer = Guard::unlocked(state, || {
             inode.session.call_checking(vec![release], operation, || check(&inode.state.lock()))

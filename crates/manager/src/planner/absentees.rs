@@ -197,7 +197,7 @@ impl Planner {
     }
 
     pub(super) fn rolled_back(&self) -> impl Iterator<Item = RolledBackChain> {
-        self.table.unsettled_records().filter(|chain| chain.has_lost_writes).map(|chain| RolledBackChain {
+        self.table.records().filter(|chain| chain.has_lost_writes).map(|chain| RolledBackChain {
             chain: chain.id,
             preserved_on: diverged(chain).map(|target| self.drive_of(target)).collect(),
         })
@@ -215,7 +215,7 @@ impl Planner {
     }
 
     pub(super) fn possibly_rolled_back(&self) -> impl Iterator<Item = ChainId> {
-        self.table.unsettled_records().filter(|chain| chain.may_have_lost_writes).map(|chain| chain.id)
+        self.table.records().filter(|chain| chain.may_have_lost_writes).map(|chain| chain.id)
     }
 
     pub(super) fn possible_rollback_warning(&self) -> Option<String> {

@@ -21,7 +21,7 @@ impl Planner {
     /// Answers `NotYet` until the order has been committed, and then `Done`; or `Refused`.
     pub fn admin(&mut self, order: &Admin, now: Moment) -> Response {
         self.advance(now);
-        let outcome = self.check_nothing_in_the_way(order).and_then(|()| match order {
+        let outcome = match order {
             Admin::Drain(drives) => self.intend(drives, Intent::Drain),
             Admin::Undrain(drives) => self.intend(drives, Intent::Serve),
             Admin::Forget(drives) => self.intend(drives, Intent::Forget),
@@ -32,9 +32,7 @@ impl Planner {
             Admin::Resolve(chains, resolution) => self.resolve_lost_writes(chains, *resolution),
             Admin::AdvanceEra(era) => Ok(self.advance_era(*era)),
             Admin::Finalise(level) => self.finalise(*level),
-            Admin::ConfirmOff(servers) => self.confirm_off(servers),
-            Admin::ReachEveryChain => Ok(self.reach_every_chain()),
-        });
+        };
         outcome.unwrap_or_else(Response::Refused)
     }
 

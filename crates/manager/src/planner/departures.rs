@@ -6,30 +6,20 @@
 //!
 //! - A member that leaves was current until then, because every acknowledged write went through it.
 //! - A drive that may have lost writes was current only until the moment that it has recorded itself.
-//!
-//! A drive that may have lost writes also gets a *settled* moment, from its [settled age](catena_types::Settling). That one
-//! needs no operator's word: an unproven chain serves the files that have not been written since.
 
 use catena_types::heartbeat::TargetReport;
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, ChainVersion, Feature, TargetId, VolumeRevisions};
+use catena_types::{ChainId, Feature, TargetId, VolumeRevisions};
 use serde::{Deserialize, Serialize};
 
 use super::record::{ChainRecord, Key, Membership, Record, TargetRecord};
 use super::{Batch, Planner};
 
-/// What is known of one drive's copies.
+/// The chains of which one drive was current until each moment. A drive usually leaves all its chains at once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Departures {
-    current: Moments,
-    settled: Moments,
-}
+pub struct Departures(Vec<(VolumeRevisions, Vec<ChainId>)>);
 
-/// A moment for each of some chains. A drive usually leaves all its chains at once.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Moments(Vec<(VolumeRevisions, Vec<ChainId>)>);
-
-impl Moments {
+impl Departures {
     fn of(&self, chain: ChainId) -> Option<&VolumeRevisions> {
         self.0.iter().find(|(_, chains)| chains.contains(&chain)).map(|(moment, _)| moment)
     }
@@ -62,21 +52,7 @@ impl TargetRecord {
 impl Planner {
     /// Until when the target's copy of the chain was current, if that is known.
     pub(super) fn current_until(&self, target: TargetId, chain: ChainId) -> Option<&VolumeRevisions> {
-        self.departures.get(&target)?.current.of(chain)
-    }
-
-    /// The version of each of these chains, and the revision of the volume until which its members are settled. They have
-    /// been merged, so each has what the best had.
-    pub fn settled(&self, volume: u32, chains: &[ChainId]) -> Vec<(ChainId, ChainVersion, u64)> {
-        let of_chain = |chain: &ChainRecord| {
-            let of_member = |member: &Membership| {
-                let Departures { current, settled } = self.departures.get(&member.target)?;
-                Some(settled.of(chain.id)?.of(volume).min(current.of(chain.id)?.of(volume)))
-            };
-            let until = chain.members.iter().filter(|_| chain.is_suspect).filter_map(of_member).max();
-            (chain.id, chain.version, until.unwrap_or(0))
-        };
-        chains.iter().filter_map(|&id| self.table.get(id)).map(|entry| of_chain(&entry.record)).collect()
+        self.departures.get(&target)?.of(chain)
     }
 
     /// Call it with each new version of a chain.
@@ -93,12 +69,11 @@ impl Planner {
             };
             if record.is_intact_since(leaver) || Bug::OldCopyCurrentUntilEviction.is_on() {
                 let mut departures = self.take_departures(leaver.target, batch);
-                departures.current.retain(|chain| {
+                departures.retain(|chain| {
                     target.usage.chains.contains(&chain)
                         || target.report.inventory.as_ref().is_none_or(|held| held.contains_key(&chain))
                 });
-                departures.settled.retain(|chain| chain != next.id && departures.current.of(chain).is_some());
-                departures.current.set(next.id, self.unless_unverified(next.id, self.latest_revisions()));
+                departures.set(next.id, self.unless_unverified(next.id, self.latest_revisions()));
                 batch.put(Record::Departures(leaver.target, departures));
             }
         }
@@ -114,29 +89,15 @@ impl Planner {
         }
         let (mut departures, age) =
             (self.take_departures(report.id, batch), report.age.clone().unwrap_or_default());
-        let Departures { current, settled } = &mut departures;
-        let is_old_copy = admitted.trusted_from == admitted.drive_incarnation;
-        current.limit_to(&age.recorded_at);
-        if is_old_copy {
+        departures.limit_to(&age.recorded_at);
+        if admitted.trusted_from == admitted.drive_incarnation {
             // Its other copies may be left over from memberships that are no longer on record.
-            current.retain(|chain| age.member_of.contains(&chain));
-            *settled = Moments::default();
+            departures.retain(|chain| age.member_of.contains(&chain));
         }
         for chain in before.usage.chains.iter().filter_map(|&id| self.table.get(id)).map(|it| &it.record) {
             let is_own = |it: &Membership| it.target == report.id && before.record.is_intact_since(*it);
-            if !chain.is_suspect && chain.members.iter().any(is_own) {
-                settled.retain(|other| other != chain.id);
-                if age.member_of.contains(&chain.id) {
-                    current.set(chain.id, self.unless_unverified(chain.id, age.recorded_at.clone()));
-                }
-            }
-        }
-        // A copy that has a settled moment still has taken no write since an earlier reboot.
-        let settled_age = report.settled_age.clone().filter(|_| !is_old_copy).unwrap_or_default();
-        for &chain in current.0.iter().flat_map(|(_, chains)| chains) {
-            if settled.of(chain).is_none() {
-                let moment = settled_age.member_of.contains(&chain).then(|| settled_age.recorded_at.clone());
-                settled.set(chain, moment.unwrap_or_default());
+            if !chain.is_suspect && chain.members.iter().any(is_own) && age.member_of.contains(&chain.id) {
+                departures.set(chain.id, self.unless_unverified(chain.id, age.recorded_at.clone()));
             }
         }
         batch.put(Record::Departures(report.id, departures));

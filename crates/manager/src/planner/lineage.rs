@@ -201,11 +201,7 @@ impl Planner {
         let has_served = report.lineage.is_some() || report.inventory.iter().flatten().next().is_some();
         // A drive that returns late has had no grant in this term, however far the table has come in it.
         let has_reported = self.lineages.reported.contains_key(&report.id);
-        let revision = if has_reported {
-            self.table.revision()
-        } else {
-            self.inherited_changes.last().map_or(0, |it| it.0)
-        };
+        let revision = if has_reported { self.table.revision() } else { self.inherited_revision };
         let is_ahead =
             |lineage: Lineage| lineage.lineage_id == self.lineages.lineage_id && lineage.revision > revision;
         if self.table.revision() == 0 && has_served {

@@ -56,7 +56,7 @@ impl Planner {
     pub(super) fn review_members(&mut self, chain: &mut ChainRecord) -> Outcome {
         let before = (chain.members.clone(), chain.heirs.clone());
         for heir in Vec::from_iter(chain.heirs.extract_if(.., |&mut heir| self.fleet.is_old_copy(heir))) {
-            chain.demote(heir);
+            chain.add_former_holder(heir.target);
         }
         let members = self.conditions(chain);
         let any = |wanted: Condition| members.iter().any(|&(_, condition)| condition == wanted);
@@ -122,7 +122,7 @@ impl Planner {
         {
             self.record_absentees(chain, newest);
             for replica in std::mem::take(&mut chain.unreconciled) {
-                chain.demote(replica);
+                chain.add_former_holder(replica.target);
             }
         }
     }
@@ -309,9 +309,6 @@ impl Planner {
         let members = self.conditions(chain);
         let leases_out =
             members.iter().filter(|&&(membership, _)| !self.withhold(chain.id, membership)).count();
-        if !self.is_bound(chain, successor) && !self.have_promises_ended(chain) {
-            return true;
-        }
         if leases_out == 0 {
             let is_suspect = self.is_unproven_under(chain, successor);
             let is_joiner = chain.joiner.is_some_and(|(joiner, _)| joiner.target == successor);
@@ -332,7 +329,7 @@ impl Planner {
                 // A replica left unreconciled by an earlier outage has missed what the members have committed since.
                 for replica in chain.unreconciled.clone() {
                     if !chain.has_heir(replica.target) {
-                        chain.demote(replica);
+                        chain.add_former_holder(replica.target);
                     }
                 }
             }
@@ -351,18 +348,18 @@ impl Planner {
     /// read. Unless the member is known to have all that the unreconciled replicas have committed, those become absentees,
     /// for which the merge counts as a write.
     fn drop_heirs_after_merge(&self, chain: &mut ChainRecord) {
-        let copies = chain.heirs.iter().chain(&chain.unreconciled).copied();
-        let mut dropped = Vec::from_iter(copies.filter(|copy| !chain.has_absentee(copy.target)));
+        let copies = chain.heirs.iter().chain(&chain.unreconciled).map(|copy| copy.target);
+        let mut dropped = Vec::from_iter(copies.filter(|&target| !chain.has_absentee(target)));
         if !self.has_proven_successor(chain) {
             match self.newest_among_members(chain) {
                 Some(newest) => self.record_absentees(chain, newest),
-                None => dropped.retain(|copy| !chain.is_unreconciled(copy.target)),
+                None => dropped.retain(|&target| !chain.is_unreconciled(target)),
             }
         }
-        for copy @ Membership { target, .. } in dropped {
+        for target in dropped {
             chain.heirs.retain(|heir| heir.target != target);
             chain.unreconciled.retain(|replica| replica.target != target);
-            chain.demote(copy);
+            chain.add_former_holder(target);
         }
     }
 
@@ -393,7 +390,7 @@ impl Planner {
 fn drop_heirs(chain: &mut ChainRecord) {
     for heir in std::mem::take(&mut chain.heirs) {
         if !chain.is_suspect && !Bug::DroppedHeirForgotten.is_on() {
-            chain.demote(heir);
+            chain.add_former_holder(heir.target);
         }
     }
 }
@@ -428,7 +425,7 @@ fn record_departures(chain: &mut ChainRecord, earlier: &[(Membership, Condition)
         if is_old_copy
             || chain.is_suspect && condition != Condition::Broken && !Bug::LateProofAccepted.is_on()
         {
-            chain.demote(membership);
+            chain.add_former_holder(membership.target);
         }
         if !chain.former.contains(&membership.target) {
             chain.former.push(membership.target);

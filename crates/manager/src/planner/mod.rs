@@ -43,12 +43,10 @@
 //! | `lost_blocks` | Keeps the other copies of a chain whose members lack a block, and tells the members of them |
 //! | `admin` | Checks and records operators' orders |
 //! | `trust` | Brings a chain back, on the operator's order, from copies that may not be current |
-//! | `promises` | Makes such an order wait while the chain's members may be serving without the manager |
 //! | `departures` | Records until when each copy that has left its chain was current |
 //! | `rollbacks` | Records and announces that a chain has resumed from copies that may be behind |
 //! | `upgrade` | Tracks the nodes' releases, and raises the format level |
 //! | `status` | Builds the status, and the pages of the chain table that clients fetch |
-//! | `unusual` | Finds the few chains that the status must look at |
 //! | `standby` | Tracks heartbeats on a standby, so that it detects failures sooner once it leads |
 //! | `rebuild` | Recreates lost records for `catena restore table` |
 //!
@@ -56,7 +54,7 @@
 //!
 //! - No answer shows a change before the change is committed.
 //! - A member leaves a chain only after its lease has expired or been handed back. From that decision on, no
-//!   grant covers the member (`leases`). It may still serve on promises, but then no write bypasses it (`promises`).
+//!   grant covers the member (`leases`).
 //! - Once a server's incarnation is recorded, no earlier incarnation holds a lease (`admission`). The new one
 //!   gets no lease while a chain still relies on what the old one held in memory.
 //! - Every member and heir has all the data that any client has read or had acknowledged (`membership`,
@@ -72,7 +70,6 @@ mod admin;
 mod admission;
 mod departures;
 mod fleet;
-mod invariants;
 mod joins;
 mod leases;
 mod lineage;
@@ -80,7 +77,6 @@ mod lost_blocks;
 mod membership;
 mod placement;
 mod progress;
-mod promises;
 mod rebuild;
 mod reconcile;
 mod record;
@@ -94,7 +90,6 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod trust;
-mod unusual;
 mod upgrade;
 
 use std::cmp::Reverse;
@@ -121,18 +116,12 @@ use self::upgrade::Upgrade;
 /// No step adds records to a batch beyond this number, except to finish admitting one server. This bounds a
 /// commit's size, and the time for which planning keeps heartbeats waiting.
 const BATCH_RECORDS: usize = 2048;
-/// A rack's servers count as dead one after another, within about this time. Batches are short meanwhile, so that the
-/// evictions that calls await neither queue behind a long commit nor are part of one.
-const DEATHS_SPREAD: Duration = Duration::from_millis(200);
-const SHORT_BATCH_RECORDS: usize = 256;
-/// How long a chain keeps priority after a client asks for it. A client whose call is stuck asks again
-/// within this span.
-const AWAITED_FOR: Duration = Duration::from_secs(1);
+/// How long a chain keeps priority after a client asks for it. A client whose call is stuck asks several
+/// times in this span.
+const AWAITED_FOR: Duration = Duration::from_millis(500);
 
 /// The number of chains that one scan reviews for work that is not urgent.
 const SCAN_CHAINS: usize = 1024;
-/// With more targets, they are judged only at every second scan, and so on, which leaves time for heartbeats.
-const TARGETS_JUDGED_PER_SCAN: usize = 4096;
 
 /// The cluster's replication policy and timeouts. Every manager of a cluster must have the same settings.
 #[derive(Clone, Debug)]
@@ -163,7 +152,7 @@ impl Default for Settings {
             min_copies: 2,
             expect_servers: None,
             rebuild_after: Duration::from_secs(600),
-            lease: catena_types::lease_times::STORAGE_LEASE,
+            lease: Duration::from_secs(2),
             chains_per_target: 32,
             reorder_after: Duration::from_secs(10),
         }
@@ -181,8 +170,8 @@ pub struct Planner {
     table: Table,
     lineages: Lineages,
     upgrade: Upgrade,
-    /// Each chain, by the revision that it had when this term began.
-    inherited_changes: Vec<(u64, ChainId)>,
+    /// The revision that this term began with.
+    inherited_revision: u64,
     grant_serial: u64,
     registrations: BTreeMap<String, Registration>,
     orders: BTreeMap<TargetId, Intent>,
@@ -213,7 +202,6 @@ pub struct Planner {
     /// Chains that calls are stuck on, and when a client last said so.
     awaited: BTreeMap<ChainId, Moment>,
     scan_cursor: usize,
-    scans: usize,
     commit_sequence_cursor: TargetId,
     next_scan: Moment,
     next_maintenance: Moment,
@@ -222,7 +210,6 @@ pub struct Planner {
     /// The number of chains to reach, while they are being made.
     growing_to: usize,
     last_arrival: Moment,
-    short_batches_until: Moment,
     last_chain_change: Moment,
     in_flight: Option<Batch>,
 }
@@ -269,7 +256,7 @@ impl Planner {
             table: Table::default(),
             lineages: Lineages::default(),
             upgrade: Upgrade::new(now),
-            inherited_changes: Vec::new(),
+            inherited_revision: 0,
             grant_serial: 0,
             registrations: BTreeMap::new(),
             orders: BTreeMap::new(),
@@ -290,14 +277,12 @@ impl Planner {
             watch_cursor: ChainId::default(),
             awaited: BTreeMap::new(),
             scan_cursor: 0,
-            scans: 0,
             commit_sequence_cursor: TargetId::default(),
             next_scan: now,
             next_maintenance: now,
             round: 0,
             growing_to: 0,
             last_arrival: now,
-            short_batches_until: now,
             last_chain_change: now,
             in_flight: None,
         };
@@ -309,8 +294,7 @@ impl Planner {
             }
             planner.apply(record);
         }
-        planner.fleet.sort();
-        planner.inherited_changes = planner.table.changed_since(0).map(|it| (it.revision, it.id)).collect();
+        planner.inherited_revision = planner.table.revision();
         planner.update_advice();
         planner
     }
@@ -368,23 +352,15 @@ impl Planner {
         self.grow(&mut batch);
         if self.now >= self.next_scan {
             self.next_scan = self.now + self.settings.lease / 20;
-            self.scans += 1;
-            if self.scans.is_multiple_of(1 + self.fleet.targets.len() / TARGETS_JUDGED_PER_SCAN) {
-                self.evaluate_suspects();
-                self.update_advice();
-            }
-            if self.now >= self.short_batches_until {
-                self.scan(&mut batch);
-            }
+            self.evaluate_suspects();
+            self.update_advice();
+            self.scan(&mut batch);
         }
         if self.now >= self.next_maintenance {
             self.next_maintenance = self.now + Duration::from_secs(1);
             self.maintain(&mut batch);
         }
         self.begin_era(&mut batch);
-        if catena_types::checks_invariants() {
-            self.check_invariants(&batch);
-        }
 
         let changes: Vec<Change> =
             batch.records.iter().map(|(&key, record)| Change { key, record: record.clone() }).collect();
@@ -405,7 +381,6 @@ impl Planner {
                 (None, _) => self.fleet.remove(key),
             }
         }
-        self.fleet.sort();
         for (server, heartbeat) in batch.admitted {
             self.finish_admission(server, &heartbeat);
         }
@@ -442,7 +417,6 @@ impl Planner {
 
     fn notice_deaths(&mut self) {
         for server in self.fleet.declare_deaths(!self.registrations.is_empty()) {
-            self.short_batches_until = self.now + DEATHS_SPREAD;
             self.watch_server(server);
         }
     }
@@ -469,9 +443,7 @@ impl Planner {
         let round_robin =
             self.watched.range(self.watch_cursor..).chain(self.watched.range(..self.watch_cursor));
         for id in round_robin.copied().take(2 * BATCH_RECORDS).collect::<Vec<_>>() {
-            if batch.is_full()
-                || self.now < self.short_batches_until && batch.records.len() >= SHORT_BATCH_RECORDS
-            {
+            if batch.is_full() {
                 break;
             }
             self.watch_cursor = ChainId(id.0 + 1);
@@ -504,7 +476,7 @@ impl Planner {
     /// Works out one chain's next version, if it needs one. Given the emptiest target, it also rebalances.
     fn review(&mut self, id: ChainId, emptiest: Option<TargetId>, batch: &mut Batch) {
         let mut next = self.table[id].record.clone();
-        if self.abandoning.remove(&id) && self.check_lost(&next).is_ok() && self.have_promises_ended(&next) {
+        if self.abandoning.remove(&id) && self.check_lost(&next).is_ok() {
             let ChainRecord { version, revision, min_copies, .. } = next;
             next =
                 ChainRecord { id, version, revision, min_copies, abandoned: true, ..ChainRecord::default() };
@@ -514,9 +486,6 @@ impl Planner {
         self.review_joiner(&mut next, outcome, emptiest);
         self.review_reconciliation(&mut next);
         next.prune_former_holders(next.members.iter().any(|&member| self.fleet.is_serving(member)));
-        if !self.upgrade.level.allows(catena_types::Feature::Doubts) {
-            next.forget_former_memberships();
-        }
         self.review_reorder(&mut next, outcome, emptiest.is_some());
 
         if outcome.waiting

@@ -12,8 +12,7 @@
 //!   that is up and able to join. While no other is up, that member serves reads, and takes a spare after the wait for
 //!   a lost member.
 //! - Until then the chain is *unproven* (`is_suspect`), since any number of drives can lose the same writes. It serves
-//!   only what is [settled](super::departures), and
-//!   takes no spare until every holder and former holder has joined, or has been forgotten or replaced. If
+//!   nothing and takes no spare until every holder and former holder has joined, or has been forgotten or replaced. If
 //!   that leaves one member, or if a holder does not return, it waits for `catena trust`. A drive that is too damaged
 //!   to open is waited for too, unless its log shows that it has no version that the members lack.
 //!
@@ -111,9 +110,10 @@ impl Planner {
 
     /// Makes the former holders unreconciled replicas.
     pub(super) fn await_former_holders(&self, chain: &mut ChainRecord) {
-        for (target, drive_incarnation) in Vec::from_iter(chain.former_memberships()) {
+        for target in Vec::from_iter(chain.former_holders()) {
             if !chain.has_member(target) && !chain.is_unreconciled(target) && !chain.has_absentee(target) {
-                chain.unreconciled.push(Membership { drive_incarnation, ..self.fleet.membership(target) });
+                // Its own drive incarnation is not on record, so it is taken for an old copy if its drive ever was one.
+                chain.unreconciled.push(Membership { drive_incarnation: 0, ..self.fleet.membership(target) });
             }
         }
     }

@@ -222,13 +222,12 @@ pub struct Absentee {
 }
 
 /// The `resumed_at` of an entry that stands for a former holder. The record has no other room for one, and an
-/// earlier release takes the entry for an absentee that has nothing newer. With `Feature::Doubts`, the drive incarnation of the
-/// holder's membership is subtracted from the sequence.
+/// earlier release takes the entry for an absentee that has nothing newer.
 const NOT_RESUMED: Version = Version { chain: ChainVersion(u64::MAX), sequence: u64::MAX };
 
 impl Absentee {
     pub(super) fn is_former_holder(&self) -> bool {
-        self.resumed_at.chain == NOT_RESUMED.chain
+        self.resumed_at == NOT_RESUMED
     }
 }
 
@@ -245,22 +244,6 @@ pub enum AbsenteeStage {
 }
 
 impl ChainRecord {
-    /// Whether the chain has `copies` members, and its record says nothing else.
-    pub(super) fn is_settled(&self, copies: u8) -> bool {
-        let Self { id, version, revision, min_copies, .. } = *self;
-        self.members.len() == usize::from(copies)
-            && min_copies <= copies
-            && *self
-                == Self {
-                    id,
-                    version,
-                    revision,
-                    min_copies,
-                    members: self.members.clone(),
-                    ..Self::default()
-                }
-    }
-
     pub fn chain(&self) -> Chain {
         Chain {
             id: self.id,
@@ -330,41 +313,11 @@ impl ChainRecord {
         self.former_holders().any(|holder| holder == target)
     }
 
-    /// Each former holder, with the drive incarnation in which it was a holder. That is zero if it is not known.
-    pub(super) fn former_memberships(&self) -> impl Iterator<Item = (TargetId, u32)> + '_ {
-        let holders = self.absentees.iter().filter(|it| it.is_former_holder());
-        holders.map(|it| (it.target, (NOT_RESUMED.sequence - it.resumed_at.sequence) as u32))
-    }
-
-    /// For a copy whose membership is not known. It is taken for an old copy if its drive ever was one.
     pub(super) fn add_former_holder(&mut self, target: TargetId) {
-        self.add_former_holder_from(target, 0);
-    }
-
-    /// Makes a holder a former holder.
-    pub(super) fn demote(&mut self, holder: Membership) {
-        self.add_former_holder_from(holder.target, holder.drive_incarnation);
-    }
-
-    fn add_former_holder_from(&mut self, target: TargetId, drive_incarnation: u32) {
         if !self.has_former_holder(target) {
-            let resumed_at =
-                Version { sequence: NOT_RESUMED.sequence - u64::from(drive_incarnation), ..NOT_RESUMED };
-            self.absentees.push(Absentee {
-                target,
-                resumed_at,
-                was_holder: true,
-                stage: AbsenteeStage::Away,
-            });
+            let stage = AbsenteeStage::Away;
+            self.absentees.push(Absentee { target, resumed_at: NOT_RESUMED, was_holder: true, stage });
         }
-    }
-
-    /// Leaves the former holders as the previous release knows them.
-    pub(super) fn forget_former_memberships(&mut self) {
-        self.absentees
-            .iter_mut()
-            .filter(|it| it.is_former_holder())
-            .for_each(|it| it.resumed_at = NOT_RESUMED);
     }
 
     /// The former holders that are known to have nothing that the members lack, but had no room to become members.
@@ -380,8 +333,7 @@ impl ChainRecord {
 
     pub(super) fn add_compared(&mut self, target: TargetId) {
         self.heirs.retain(|heir| heir.target != target);
-        let replica = self.unreconciled.iter().find(|replica| replica.target == target);
-        self.add_former_holder_from(target, replica.map_or(0, |replica| replica.drive_incarnation));
+        self.add_former_holder(target);
         let entries = self.absentees.iter_mut().filter(|it| it.is_former_holder() && it.target == target);
         entries.for_each(|it| it.was_holder = false);
     }

@@ -111,8 +111,6 @@ pub struct Report {
 /// How much of the chains a check looks at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Depth {
-    /// Nothing: only the namespaces are checked.
-    Names,
     /// The indexes of the chains on which a chunk may be in doubt.
     ChainsInDoubt,
     /// The indexes of all chains, with their versions and checksums.
@@ -186,11 +184,7 @@ impl Check<'_> {
     }
 
     fn covers(&self, chain: ChainId, results: &Results) -> bool {
-        match self.depth {
-            Depth::Names => false,
-            Depth::ChainsInDoubt => results.contents.has_doubts(chain),
-            Depth::Indexes | Depth::Data => true,
-        }
+        self.depth != Depth::ChainsInDoubt || results.contents.has_doubts(chain)
     }
 
     fn inspector(&self) -> Inspector<'_> {
@@ -211,7 +205,7 @@ impl Check<'_> {
                 if expected.see(chain, copy.chunk) {
                     in_doubt.extend(contents.is_in_doubt(chain, copy).then_some(suspect));
                     short.extend(contents.looks_short(copy).then_some(suspect));
-                } else if !VolumeId::is_log(copy.chunk.inode) {
+                } else {
                     unnamed.push(suspect);
                 }
             };

@@ -58,7 +58,7 @@ impl VolumeState {
 
     pub fn flaws(&self) -> Vec<(Flaw, InodeId)> {
         let (mut flaws, mut entry_counts) = (Vec::new(), HashMap::<InodeId, EntryCounts>::new());
-        for (&(directory, _), link) in self.tree.entries.iter() {
+        for (&(directory, _), link) in &self.tree.entries {
             entry_counts.entry(directory).or_default().subdirectories +=
                 u64::from(link.kind == Kind::Directory && !self.tree.is_hidden(link));
             let is_graft =

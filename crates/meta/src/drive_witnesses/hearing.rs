@@ -9,10 +9,9 @@ use catena_types::{Moment, TargetId};
 use catena_wire::manager::ServerStatus;
 use catena_wire::meta::LogPosition;
 use catena_wire::storage::{Positions, Request, WITNESSES};
-use catena_wire::task::{self, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::fleet::{Fleet, witness};
-use super::next_groups::HeardGroups;
 use super::roster::{Witness, unheard_quorum};
 use super::{Absences, Roster};
 use crate::OnDrop;
@@ -29,7 +28,6 @@ pub struct Hearing<'a, F> {
     pub guard: &'a LineageGuard<'a>,
     pub chunks: &'a ChunkClient,
     pub absences: &'a Absences,
-    pub groups: &'a HeardGroups,
     pub remember: F,
 }
 
@@ -122,11 +120,10 @@ impl<F: Fn(LogPosition)> Hearing<'_, F> {
             witnesses.iter().for_each(|it| calls.start(it.target, it.address, request(it.target)));
             calls.answers_within(limit)
         };
-        let answers = task::spawn_blocking(ask_all).await?;
+        let answers = tokio::task::spawn_blocking(ask_all).await?;
         for &TermPosition { term_id, lineage } in answers.iter().flat_map(|(_, it)| &it.terms) {
             (self.remember)(LogPosition { lineage, term_id });
         }
-        answers.iter().filter_map(|(_, it)| it.next_group.as_ref()).for_each(|it| self.groups.remember(it));
         Ok(answers)
     }
 }

@@ -9,7 +9,6 @@
 //!
 //! - `roster` is the stored list, and `fleet` chooses drives for it. `tracker` makes a leader's decisions. They do no I/O.
 //! - `recorder` carries out the tracker's decisions, and `hearing` asks the witnesses before a campaign.
-//! - `next_groups` lets the witnesses work while the store does.
 //! - `exemptions` lists the changes that need not wait.
 //! - `absences` tells the operator who is awaited, and takes the order to go on without them.
 
@@ -17,11 +16,9 @@ mod absences;
 mod exemptions;
 mod fleet;
 mod hearing;
-pub mod next_groups;
 mod recorder;
 mod roster;
 #[cfg(test)]
-#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 mod simulation;
 mod tracker;
 

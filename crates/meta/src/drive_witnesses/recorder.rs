@@ -1,24 +1,22 @@
 //! Carries out a [`Tracker`]'s decisions with the drives, the store and the manager.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use catena_chunk_client::WitnessCalls;
-use catena_os::clock;
-use catena_store::{Batch, Deposed};
-use catena_types::heartbeat::{NextGroup, TermPosition};
-use catena_types::{Feature, Moment, TargetId};
+use catena_store::Deposed;
+use catena_types::heartbeat::TermPosition;
+use catena_types::{Feature, Moment};
 use catena_wire::manager::{Status, TargetState};
 use catena_wire::meta::LogPosition;
+use catena_wire::runtime;
 use catena_wire::storage::Request;
-use catena_wire::task::sleep;
+use tokio::time::sleep;
 
 use super::roster::Witness;
 use super::tracker::{Action, Need, Tracker};
-use super::{Fleet, Roster, next_groups};
+use super::{Fleet, Roster};
 use crate::lineage::LineageGuard;
 use crate::term::Term;
 
@@ -46,8 +44,6 @@ pub struct Recorder<'a> {
     term: &'a Term,
     tracker: Tracker,
     calls: WitnessCalls<'a>,
-    /// The drives whose call in progress carries a group.
-    offered_group: BTreeSet<TargetId>,
     /// Whether the store has the roster. Below the level for that, the roster lasts only as long as the term.
     is_stored: bool,
     /// The leader's lapses when the last round began that was meant to vouch for its log.
@@ -57,49 +53,7 @@ pub struct Recorder<'a> {
 impl<'a> Recorder<'a> {
     pub fn new(term: &'a Term, roster: Roster) -> Self {
         let (is_stored, calls) = (!roster.current.is_empty(), term.chunks.witness_calls());
-        Self {
-            term,
-            tracker: Tracker::new(roster, term.durable_revision()),
-            calls,
-            offered_group: BTreeSet::new(),
-            is_stored,
-            lapses: 0,
-        }
-    }
-
-    /// Has `commit` save a group in the store, which takes the log to `revision`, and waits until `need` is met.
-    pub fn record_group(
-        &mut self,
-        (batches, revision, need): (Vec<Batch>, u64, Need),
-        commit: impl FnOnce(Vec<Batch>) -> Result<(), Deposed>,
-    ) -> Result<(), Interruption> {
-        let may_overlap = need == Need::Record && self.is_stored && self.tracker.roster().former.is_empty();
-        let Some(batch) = next_groups::encode(&batches).filter(|_| may_overlap) else {
-            commit(batches)?;
-            return self.record(need);
-        };
-        self.offer(batch.into(), revision)?;
-        commit(batches)?;
-        self.tend()
-    }
-
-    /// Begins a round with the group itself. No witness is changed before the store has that group.
-    fn offer(&mut self, batch: Bytes, revision: u64) -> Result<(), Interruption> {
-        self.take_answers()?;
-        let (term, now) = (self.term, Moment::now());
-        let LogPosition { lineage, term_id } = term.position();
-        let group = NextGroup { after: TermPosition { term_id, lineage }, term: term.number(), batch };
-        self.tracker.begin(revision, Need::Record, now);
-        for action in self.tracker.ask() {
-            let Action::Ask { target, address, .. } = action else { continue };
-            self.offered_group.insert(target);
-            self.calls.start(
-                target,
-                address,
-                Request::RecordNextGroup { volume: term.volume.0, target, group: group.clone() },
-            );
-        }
-        Ok(())
+        Self { term, tracker: Tracker::new(roster, term.durable_revision()), calls, is_stored, lapses: 0 }
     }
 
     /// Gives the witnesses the log's durable position, and waits until `need` is met and the leader may answer.
@@ -172,10 +126,6 @@ impl<'a> Recorder<'a> {
 
     fn take_answers(&mut self) -> Result<(), Interruption> {
         for (target, answer) in self.calls.take_answers() {
-            if self.offered_group.remove(&target) && answer.is_none() {
-                self.tracker.declined(target);
-                continue;
-            }
             let mut positions = answer.iter().flat_map(|answer| &answer.terms);
             let is_lacking = |&TermPosition { term_id, lineage }| {
                 self.term.witnesses.is_lacking(LogPosition { lineage, term_id })
@@ -193,7 +143,7 @@ impl<'a> Recorder<'a> {
 
     fn save(&mut self) -> Result<(), Deposed> {
         let roster = self.tracker.roster();
-        self.term.leader.commit_blocking(roster.to_batch())?;
+        self.term.leader.commit_blocking(roster.to_batch(), runtime().handle())?;
         self.is_stored = true;
         if roster.former.is_empty() {
             let names = Vec::from_iter(roster.current.iter().map(|it| &*it.name)).join(", ");
@@ -230,9 +180,9 @@ pub async fn watch_fleet(
         {
             return Ok(());
         }
-        let due = clock::now() + FLEET_INTERVAL_PER_DRIVE * status.targets().count() as u32;
+        let due = Instant::now() + FLEET_INTERVAL_PER_DRIVE * status.targets().count() as u32;
         sleep(MIN_FLEET_INTERVAL).await;
-        while clock::now() < due && term.is_witnessed() && term.absences.awaited().is_empty() {
+        while Instant::now() < due && term.is_witnessed() && term.absences.awaited().is_empty() {
             sleep(MIN_FLEET_INTERVAL).await;
         }
     }

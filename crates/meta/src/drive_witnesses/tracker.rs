@@ -119,7 +119,7 @@ impl Tracker {
         self.dismissed = dismissed;
     }
 
-    /// Starts a round for a revision that the store has confirmed, or that a [next group](super::next_groups) leads to.
+    /// Starts a round for a revision that the store has confirmed.
     pub fn begin(&mut self, revision: u64, need: Need, now: Moment) {
         self.round += 1;
         if std::mem::replace(&mut self.revision, revision) < revision {
@@ -180,11 +180,6 @@ impl Tracker {
         }
     }
 
-    /// The drive has not taken a [next group](super::next_groups), so it is asked again at once, with the position alone.
-    pub fn declined(&mut self, target: TargetId) {
-        self.progress.entry(target).or_default().pending_round = None;
-    }
-
     /// Call it after each other change, and several times a second. `may_have_lapsed` is about the time since the last
     /// [`Need::before_answering`].
     pub fn step(&mut self, now: Moment, may_have_lapsed: bool) -> Vec<Action> {
@@ -210,8 +205,7 @@ impl Tracker {
         (self.probe_round, self.probe_at) = (self.round, self.now + PROBE_INTERVAL);
     }
 
-    /// The part of [`Self::step`] that only asks.
-    pub fn ask(&mut self) -> Vec<Action> {
+    fn ask(&mut self) -> Vec<Action> {
         let wanted = self.wanted.filter(|_| !self.is_done());
         let (round, is_late) =
             wanted.map_or((0, false), |(round, _, began)| (round, self.now - began >= HEDGE_AFTER));

@@ -1,6 +1,6 @@
 //! Decides which chunks of a restored tree no longer have the bytes that they had at the backup, and records that.
 //!
-//! - A chunk that has been deleted gives an error when it is read. It is recorded only for the status.
+//! - A chunk that has been deleted needs no record: reading it is an error.
 //! - A chunk that has been cut short lacks some bytes. The file's record lists those as lost.
 //! - A chunk that has been overwritten is in doubt.
 //!
@@ -15,7 +15,7 @@ use catena_types::{
 };
 use catena_wire::storage::ChunkCopy;
 
-use crate::tree::{Cause, Change, Doubt, Tree, WriteHistory, WritePattern};
+use crate::tree::{Cause, Change, Doubt, Tree, WritePattern};
 
 /// A generation that no chunk has, so that reading a chunk bound to it is an error.
 const LOST_GENERATION: u64 = 0;
@@ -82,27 +82,6 @@ impl Damage {
         for of_file in all.chunk_by(|one, next| one.chunk.inode == next.chunk.inode) {
             record_overwritten(tree, of_file[0].chunk.inode, of_file);
             record_lost(tree, of_file[0].chunk.inode, of_file);
-        }
-    }
-}
-
-/// Replaces what earlier restores have recorded.
-pub fn record_missing(tree: &mut Tree, chunks: &BTreeSet<ChunkId>) {
-    let earlier = tree.write_histories.iter().filter(|(_, history)| !history.missing.is_empty());
-    let mut by_inode =
-        BTreeMap::from_iter(earlier.map(|(&inode, _)| (inode, Vec::<(u64, Range<u64>)>::new())));
-    for &ChunkId { inode, generation, index } in chunks {
-        let runs = by_inode.entry(inode).or_default();
-        match runs.last_mut() {
-            Some((last, indexes)) if (*last, indexes.end) == (generation, index) => indexes.end += 1,
-            _ => runs.push((generation, index..index + 1)),
-        }
-    }
-    if tree.format_level.allows(Feature::Doubts) {
-        for (inode, missing) in by_inode {
-            let history =
-                WriteHistory { missing, ..tree.write_histories.get(&inode).cloned().unwrap_or_default() };
-            tree.apply(Change::WriteHistory { inode, history: Some(history) });
         }
     }
 }

@@ -12,33 +12,31 @@
 //! - No chunk of an earlier era is deleted until the operator has finished the restore.
 
 pub(crate) mod damage;
-mod new_log;
 mod survey;
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use catena_chunk_client::{ChunkClient, Deadline};
-use catena_store::Store;
-use catena_types::extension::Token;
+use catena_chunk_client::ChunkClient;
+use catena_store::{Batch, Leader, Role, Store};
 use catena_types::heartbeat::Lineage;
-use catena_types::lease_times::{PROMISE_KEPT, STORAGE_LEASE_ENDS_AFTER};
-use catena_types::{Epoch, Era, Feature, FormatLevel, Moment};
+use catena_types::{Epoch, Era, Feature, FormatLevel};
 use catena_wire::manager::{Admin, Request, Response};
 use catena_wire::meta::{BackupPage, Kind, Name, VolumeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::damage::BackupTime;
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER, read_lineage_id, write_lineage_id};
-use crate::log::{Page, Reader, WINDOW_SEGMENTS, read_page};
-use crate::packs::{Copies, Pack, StoredLog};
+use crate::log::{Group, Page, Reader, Writer, read_page};
 use crate::tree::{Change, LastWrite, SyncState, Tree, WritePattern};
 use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 
 /// How long to wait for the old meta servers to go. The manager lists one for ten seconds after it has
 /// stopped.
 const META_EXIT_TIMEOUT: Duration = Duration::from_secs(15);
-const EXTENSIONS_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A storage server's lease, with a margin for clocks.
+const STORAGE_LEASE_ENDS_AFTER: Duration = Duration::from_millis(2500);
 
 /// A volume's state, rebuilt in memory from the pages of a backup.
 #[derive(Default)]
@@ -47,8 +45,6 @@ pub struct Image {
     /// The lineage ID and the latest epoch, from the first page.
     origin: Option<(u64, Epoch)>,
     is_empty: bool,
-    /// The backup is of a store, and its epoch takes no account of the packs.
-    has_packs: bool,
 }
 
 /// The result of restoring one volume.
@@ -59,46 +55,31 @@ pub struct Restored {
     pub damaged: Vec<Name>,
 }
 
-/// A part of the backup of a store.
-pub enum StorePart {
-    /// Says which chains have a part of the log. See [`Image::add_pack`].
-    PackRecord(Vec<u8>),
-    Page(BackupPage),
-}
-
-/// Passes the parts of a backup of `volume` to `take`, reading them from a store that no meta server uses. It needs no
-/// manager, since the manager's store may be refused too.
+/// Passes the pages of a backup of `volume` to `take`, reading them from a store that no meta server uses.
 pub async fn read_store(
     store: &Store,
     volume: VolumeId,
-    mut take: impl FnMut(StorePart) -> Result<()>,
+    mut take: impl FnMut(BackupPage) -> Result<()>,
 ) -> Result<()> {
-    let (role, mut reader, mut next) = (crate::role(store, volume), Reader::default(), Some(0));
+    let (role, mut reader) = (crate::role(store, volume), Reader::default());
     let lineage_id = read_lineage_id(&role).await?.context("the store does not hold that volume")?;
+    reader.catch_up(&role).await?;
+    // Later epochs may have been used too. A lower one only makes a restore put more chunks in doubt.
+    let latest = reader.latest_epoch().0;
+    let tree = reader.into_tree();
+    let runs = tree.inodes.iter().flat_map(|(_, file)| file.layout.runs());
+    let (epoch, mut next) = (Epoch(runs.map(|run| run.generation).fold(latest, u64::max)), Some(0));
     while let Some(from) = next {
-        let page = read_page(&role, from, WINDOW_SEGMENTS).await;
-        page.segments.iter().try_for_each(|segment| reader.read(segment))?;
-        next = page.next;
-    }
-    for pack in Pack::load_all(&role).await? {
-        if pack.segments.end > reader.needed_from() {
-            take(StorePart::PackRecord(pack.record()))?;
-        }
-    }
-    let (epoch, mut next) = (latest_epoch(&reader), Some(0));
-    while let Some(from) = next {
-        let Page { segments, next: after } = read_page(&role, from, WINDOW_SEGMENTS).await;
+        let Page { segments, next: after } = read_page(&role, from).await;
         next = after;
-        let segments = segments.into_iter().map(Into::into).collect();
-        take(StorePart::Page(BackupPage { lineage_id, epoch, segments, next }))?;
+        take(BackupPage {
+            lineage_id,
+            epoch,
+            segments: segments.into_iter().map(Into::into).collect(),
+            next,
+        })?;
     }
     Ok(())
-}
-
-/// Later epochs may have been used too. A lower one only makes a restore put more chunks in doubt.
-fn latest_epoch(reader: &Reader) -> Epoch {
-    let runs = reader.tree().inodes.iter().flat_map(|(_, file)| file.layout.runs());
-    Epoch(runs.map(|run| run.generation).fold(reader.latest_epoch().0, u64::max))
 }
 
 impl Image {
@@ -110,16 +91,7 @@ impl Image {
     /// Replays the next page. Pages must be added in order.
     pub fn add(&mut self, page: &BackupPage) -> Result<()> {
         self.origin.get_or_insert((page.lineage_id, page.epoch));
-        page.segments.iter().try_for_each(|segment| self.reader.read(segment))?;
-        if page.next.is_none() { self.reader.check_whole() } else { Ok(()) }
-    }
-
-    /// Replays a pack that the backup of a store names, from its chains. `chunks` must have an admin's credentials.
-    pub fn add_pack(&mut self, record: &[u8], volume: VolumeId, chunks: &ChunkClient) -> Result<()> {
-        self.has_packs = true;
-        let segments =
-            Copies { volume, chunks: chunks.clone() }.read_segments(&Pack::from_record(record)?)?;
-        segments.iter().try_for_each(|segment| self.reader.read(segment))
+        page.segments.iter().try_for_each(|segment| self.reader.read(segment))
     }
 
     pub(crate) fn into_tree(self) -> Tree {
@@ -158,24 +130,15 @@ impl Image {
         let era = new_era(&lineage_guard, Lineage { lineage_id, revision: self.reader.revision() }).await?;
         await_meta_exit(&lineage_guard).await?;
         // Until then a mount may still be writing. The drives have recorded the era by then, too.
-        if format_level(&lineage_guard).await?.allows(Feature::LeasesThroughOutages) {
-            // Only an answer from after the ordinary leases counts. The first round saves waiting for it.
-            for at in [Instant::now(), leases_end] {
-                sleep_until(at).await;
-                let chunks = chunks.clone();
-                tokio::task::spawn_blocking(move || end_extensions(&chunks, volume, era)).await??;
-            }
-        }
         sleep_until(leases_end).await;
 
-        let epoch = if self.has_packs { latest_epoch(&self.reader) } else { epoch };
         let mut tree = self.reader.into_tree();
         let backup = BackupTime::of(&tree, epoch);
         tree.format_level = tree.format_level.max(format_level(&lineage_guard).await?);
         begin_anew(&mut tree, era);
         let damaged = survey::record_damage(&mut tree, (&backup, era), &lineage_guard, chunks).await?;
         freeze(&mut tree, era);
-        write(&lineage_guard, StoredLog::new(volume, &role, chunks), &tree, era, lineage_id).await?;
+        write(&lineage_guard, &role, &tree, era, lineage_id).await?;
         Ok(Restored { files: tree.inodes.len() as u64, damaged })
     }
 }
@@ -192,28 +155,6 @@ async fn new_era(lineage_guard: &LineageGuard<'_>, backup: Lineage) -> Result<Er
     match lineage_guard.ask(&Request::Admin(Admin::AdvanceEra(min_era))).await? {
         Response::Refused(reason) => bail!("the manager refuses: {reason}"),
         _ => lineage_guard.era().await,
-    }
-}
-
-/// Hosts may have been extending their leases ever since the volume lost its meta servers.
-fn end_extensions(chunks: &ChunkClient, volume: VolumeId, era: Era) -> Result<()> {
-    chunks.wait_for_table(Deadline::within(EXTENSIONS_TIMEOUT))?;
-    let (below, began) = (Token(era.first_epoch().0), Moment::now());
-    while chunks.revoke_tokens(volume.0, below, began) < Some(below) {
-        ensure!(
-            Moment::now() - began < EXTENSIONS_TIMEOUT,
-            "nothing was changed: hosts may still have leases, as no member of the first two chains answers. Start those \
-             storage servers first"
-        );
-        catena_os::thread::sleep(Duration::from_millis(200));
-    }
-    Ok(())
-}
-
-async fn reach_every_chain(lineage_guard: &LineageGuard<'_>) -> Result<()> {
-    match lineage_guard.ask(&Request::Admin(Admin::ReachEveryChain)).await? {
-        Response::Refused(reason) => bail!("the manager refuses: {reason}"),
-        _ => Ok(()),
     }
 }
 
@@ -238,7 +179,7 @@ async fn await_meta_exit(lineage_guard: &LineageGuard<'_>) -> Result<()> {
 }
 
 /// Drops all that belonged to sessions, and marks every file whose chunks may have changed.
-pub fn begin_anew(tree: &mut Tree, era: Era) {
+pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     // A proposed chunk that never landed is then reported as missing, which is safer than showing the file as
     // empty.
     let accepted = Vec::from_iter(tree.proposals.keys().filter_map(|&inode| tree.acceptance(inode)));
@@ -249,14 +190,9 @@ pub fn begin_anew(tree: &mut Tree, era: Era) {
         Default::default();
     tree.range_leases.clear();
     tree.early_appends.clear();
-    tree.with_ordered_writes.clear();
     tree.silences.clear();
     for state in tree.sync_states.values_mut() {
-        *state = SyncState {
-            dropped: state.dropped,
-            dropped_appends: state.dropped_appends,
-            ..SyncState::default()
-        };
+        *state = SyncState { dropped: state.dropped, ..SyncState::default() };
     }
     tree.sync_states.retain(|_, state| state.dropped.is_some());
     // Somebody may have written zeros into a gap since the backup.
@@ -303,23 +239,32 @@ fn freeze(tree: &mut Tree, era: Era) {
 /// The lineage ID is written last: until then a meta server treats the store as empty.
 async fn write(
     lineage_guard: &LineageGuard<'_>,
-    log: StoredLog,
+    role: &Role,
     tree: &Tree,
     era: Era,
     lineage_id: u64,
 ) -> Result<()> {
     let leader =
-        log.role.take_and_clear(era.first_term()).await.context("stop the volume's meta servers first")?;
-    let revision = tokio::task::block_in_place(|| new_log::write(log, &leader, tree, era))?;
+        role.take_and_clear(era.first_term()).await.context("stop the volume's meta servers first")?;
+    let revision = write_log(&leader, tree, era).await?;
     lineage_guard.record(Lineage { lineage_id, revision }).await?;
-    // By then each storage server has learnt of the volume's era from a grant, or has no lease from the manager.
+    // By then each storage server has learnt of the volume's era from a grant, or has no lease.
     sleep(STORAGE_LEASE_ENDS_AFTER).await;
-    // A server that has learnt of it gives no promise to one that has not.
-    if tree.format_level.allows(Feature::LeasesThroughOutages) {
-        reach_every_chain(lineage_guard).await?;
-        sleep(PROMISE_KEPT).await;
-    }
     write_lineage_id(&leader, lineage_id).await?;
     leader.resign().await;
     Ok(())
+}
+
+async fn write_log(leader: &Leader, tree: &Tree, era: Era) -> Result<u64> {
+    let (mut log, mut full) = (Writer::for_empty_store(era), Batch::default());
+    while log.needs_compaction() {
+        for batch in log.write(Group::default(), tree) {
+            if !full.has_room_for(batch.len(), batch.bytes()) {
+                leader.commit(std::mem::take(&mut full)).await?;
+            }
+            full.append(batch);
+        }
+    }
+    leader.commit(full).await?;
+    Ok(log.revision())
 }

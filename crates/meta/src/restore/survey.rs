@@ -10,7 +10,7 @@ use catena_wire::manager::{Admin, MAX_CHAINS_ASKED, Request, Response};
 use catena_wire::meta::{Name, VolumeId};
 use catena_wire::storage::ChunkCopy;
 
-use super::damage::{BackupTime, Damage, open_doubt, record_missing};
+use super::damage::{BackupTime, Damage, open_doubt};
 use crate::check::Expected;
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER};
 use crate::tree::Tree;
@@ -30,8 +30,7 @@ pub async fn record_damage(
     let Found { changed, in_doubt } = tokio::task::block_in_place(|| survey.search_all())
         .context("every chain must serve, or be abandoned: see 'catena status'")?;
 
-    let missing = BTreeSet::from_iter(survey.expected.unseen().into_iter().map(|(_, chunk)| chunk));
-    let mut damaged = missing.clone();
+    let mut damaged = BTreeSet::from_iter(survey.expected.unseen().into_iter().map(|(_, chunk)| chunk));
     damaged.extend(changed.iter().map(|it| it.chunk));
     damaged.extend(in_doubt);
     damaged.extend(tree.chunks_with_lost_bytes().into_iter().map(|(_, chunk)| chunk));
@@ -45,7 +44,6 @@ pub async fn record_damage(
         }
     }
     Damage::record_all(changed, tree);
-    record_missing(tree, &missing);
     Ok(paths)
 }
 

@@ -87,7 +87,7 @@ impl Doubts {
 }
 
 impl Tree {
-    /// Takes account of the rollbacks that the volume knows.
+    /// Takes account of the rollbacks that the volume [knows](Doubts::knows).
     pub fn verdict(&self, chain: ChainId, chunk: ChunkId) -> Verdict {
         let open =
             self.doubts.on(chain).iter().filter(|it| !matches!(it.cause, Cause::UndoneRollback { .. }));

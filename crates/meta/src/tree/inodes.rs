@@ -2,10 +2,9 @@
 //! finding one among ten million then costs a cache miss or two, where a B-tree of them cost one at every
 //! level.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Index;
 
-use catena_os::collections::HashMap;
 use catena_types::InodeId;
 
 use super::Inode;

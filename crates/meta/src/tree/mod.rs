@@ -6,7 +6,6 @@
 
 mod backups;
 mod doubts;
-mod entries;
 mod frozen;
 mod inodes;
 mod leftovers;
@@ -18,7 +17,6 @@ mod records;
 mod rewrite;
 mod search;
 mod snapshots;
-mod stripes;
 mod totals;
 mod views;
 mod write_history;
@@ -30,7 +28,6 @@ use bytes::Bytes;
 use catena_types::{ChunkId, ClientId, FormatLevel, InodeId, Layout};
 use catena_wire::meta::{Name, Proposal, Quota, Serial, VolumeId};
 pub use doubts::{Cause, ChainDoubts, Doubt, Doubts};
-pub use entries::Entries;
 use frozen::FrozenChunks;
 pub use inodes::Inodes;
 pub use members::{MemberPage, MemberSet};
@@ -41,7 +38,6 @@ pub use queries::for_message;
 pub use records::*;
 pub use rewrite::Rewrite;
 pub use snapshots::Snapshots;
-use stripes::SharedStripes;
 pub use totals::Totals;
 pub use views::Listed;
 pub use write_history::{LastWrite, WriteHistory, WritePattern};
@@ -74,7 +70,7 @@ pub struct Tree {
     pub next_number: u64,
     pub inodes: Inodes,
     /// By directory and cookie.
-    pub entries: Entries,
+    pub entries: BTreeMap<(InodeId, u64), Link>,
     pub xattrs: BTreeMap<(InodeId, Name), Bytes>,
     pub write_epochs: BTreeMap<InodeId, WriteEpoch>,
     /// Only for files that have a write epoch.
@@ -86,8 +82,6 @@ pub struct Tree {
     pub range_leases: HeldRanges,
     pub appending: BTreeMap<InodeId, Serial>,
     pub early_appends: BTreeMap<(InodeId, ClientId), Serial>,
-    /// Only files that are in `appending`.
-    pub with_ordered_writes: BTreeSet<InodeId>,
     pub proposals: BTreeMap<InodeId, Proposal>,
     pub gap_ends: GapEnds,
     pub sync_states: SyncStates,
@@ -121,10 +115,7 @@ pub struct Tree {
     pub orphans: BTreeSet<InodeId>,
     /// The entries that lead to other volumes. Derived too.
     pub grafts: BTreeSet<(InodeId, u64)>,
-    /// The files whose `SyncState` is incomplete. Derived too.
-    pub incomplete: BTreeSet<InodeId>,
     names: Names,
-    stripes: SharedStripes,
 }
 
 impl Tree {
@@ -136,7 +127,7 @@ impl Tree {
                 if let Some(inode) = self.inodes.get_mut(&inode) {
                     self.totals -= Totals::of_inode(inode);
                     inode.layout.unbind(unbound);
-                    bound.runs().iter().for_each(|run| inode.layout.bind(self.stripes.copy_of(run)));
+                    inode.layout.overlay(&bound);
                     self.totals += Totals::of_inode(inode);
                 }
             }
@@ -162,12 +153,8 @@ impl Tree {
                 self.early_appends
                     .extract_if((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT), is_past)
                     .for_each(drop);
-                if from.is_none() {
-                    self.with_ordered_writes.remove(&inode);
-                }
                 set(&mut self.appending, inode, from);
             }
-            Change::OrderedWrites { inode } => _ = self.with_ordered_writes.insert(inode),
             Change::EarlyAppend { inode, client, serial } => {
                 _ = self.early_appends.insert((inode, client), serial)
             }
@@ -207,7 +194,6 @@ impl Tree {
             Change::FormatLevel(level) => self.format_level = level,
             Change::GapsEnd { inode, end } => set(&mut self.gap_ends, inode, (end > 0).then_some(end)),
             Change::SyncState { inode, state } => {
-                include(&mut self.incomplete, inode, state.is_incomplete());
                 set(&mut self.sync_states, inode, (state != SyncState::default()).then_some(state))
             }
             Change::Snapshot { id, snapshot } => self.set_snapshot(id, snapshot),
@@ -251,8 +237,10 @@ impl Tree {
         let (proposal, record) = (self.proposals.get(&inode)?, self.inodes.get(&inode)?.record.clone());
         let &Proposal { size, modified, .. } = proposal;
         let record = Some(Record { size, modified, changed: record.changed.max(modified), ..record });
-        let bound = if self.inodes[&inode].layout.is_empty() { proposal.layout() } else { Layout::default() };
-        Some([Change::Layout { inode, unbound: 0..0, bound }, Change::Inode { inode, record }])
+        Some([
+            Change::Layout { inode, unbound: 0..0, bound: proposal.layout() },
+            Change::Inode { inode, record },
+        ])
     }
 
     /// An entry and its cookie.

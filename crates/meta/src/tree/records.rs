@@ -146,15 +146,8 @@ pub struct SyncState {
     pub dropped: Option<Serial>,
     /// The latest value of `dropped` that a sync has reported. The descriptors that were open then must report it too.
     pub reported: Serial,
-    /// Equal to `dropped` if nothing but appends has been dropped. The previous release leaves it as it is.
-    pub dropped_appends: Serial,
-}
-
-impl SyncState {
-    /// Whether the file lacks writes without which it must not be renamed or linked.
-    pub fn is_incomplete(&self) -> bool {
-        self.dropped.is_some_and(|dropped| dropped != self.dropped_appends)
-    }
+    /// No longer used. Stored states have it in this place.
+    pub dropped_besides_appends: Serial,
 }
 
 /// An advisory lock, and the client that holds it.
@@ -370,9 +363,6 @@ pub enum Change {
     WriteHistory { inode: InodeId, history: Option<WriteHistory> },
     /// What the volume knows of a chain's rollbacks.
     Doubts { chain: ChainId, doubts: ChainDoubts },
-    /// Until [`Change::Appending`] takes the file's mark off, its pending records may include writes that are no appends.
-    /// Needs `Feature::QuickLogs`.
-    OrderedWrites { inode: InodeId },
 }
 
 /// The space that `fallocate` has set aside for a file.

@@ -8,7 +8,7 @@ use catena_wire::meta::Name;
 use serde::{Deserialize, Serialize};
 
 use super::snapshots::EntryKey;
-use super::{Change, Entries, Inode, Inodes, LastWrite, Link, Tree};
+use super::{Change, Inode, Inodes, LastWrite, Tree};
 
 /// One pass over a tree. Whatever exists for the whole of the pass is written once; the rest is covered by
 /// the changes that make or remove it.
@@ -172,7 +172,6 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&(inode, client), &serial) in &tree.early_appends {
         changes.push(Change::EarlyAppend { inode, client, serial });
     }
-    changes.extend(tree.with_ordered_writes.iter().map(|&inode| Change::OrderedWrites { inode }));
     for (&inode, &proposal) in &tree.proposals {
         changes.push(Change::Proposal { inode, proposal: Some(proposal) });
     }
@@ -242,15 +241,5 @@ impl Table<InodeId, Inode> for Inodes {
 
     fn last_key(&self) -> Option<InodeId> {
         self.last_number()
-    }
-}
-
-impl Table<(InodeId, u64), Link> for Entries {
-    fn next_after(&self, key: Option<(InodeId, u64)>) -> Option<((InodeId, u64), &Link)> {
-        self.range((key.map_or(Unbounded, Excluded), Unbounded)).next().map(|(&key, link)| (key, link))
-    }
-
-    fn last_key(&self) -> Option<(InodeId, u64)> {
-        self.keys().next_back().copied()
     }
 }

@@ -37,8 +37,7 @@ pub struct Snapshots {
     /// By inode and last snapshot.
     pub versions: BTreeMap<(InodeId, u64), Version>,
     pub entries: BTreeMap<EntryKey, Link>,
-    /// For each file that deleted snapshots have left frozen chunks in: the highest of their bounds. A file that is written
-    /// after a fence on one copy has a row too.
+    /// For each file that deleted snapshots have left frozen chunks in: the highest of their bounds.
     pub frozen_below: BTreeMap<InodeId, u64>,
     /// By directory and interval in seconds.
     pub schedules: BTreeMap<(InodeId, u32), StoredSchedule>,

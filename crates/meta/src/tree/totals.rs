@@ -36,8 +36,6 @@ pub struct Totals {
     pub garbage_chunks: u64,
     /// In the chunks that only snapshots keep.
     pub retained_bytes: u64,
-    /// The rows that record bytes which a restore found lost.
-    pub losses: u64,
 }
 
 impl Inode {
@@ -95,12 +93,8 @@ impl Totals {
     }
 
     pub(super) fn of_write_history(history: &WriteHistory) -> Self {
-        let entries =
-            1 + history.milestones.len() + history.changed_since_backup.len() + history.missing.len();
-        Self {
-            losses: (!history.missing.is_empty()).into(),
-            ..Self::of_row(MILESTONE_BYTES * entries as u64, 0)
-        }
+        let entries = 1 + history.milestones.len() + history.changed_since_backup.len();
+        Self::of_row(MILESTONE_BYTES * entries as u64, 0)
     }
 
     pub(super) fn of_origins(origins: &Origins) -> Self {
@@ -119,7 +113,7 @@ impl Totals {
         let widest = runs.iter().map(|run| run.stripe.stored_length() as u64).max();
         let layout = widest
             .map_or(0, |chains| LAYOUT_BYTES + CHAIN_BYTES * chains + RUN_BYTES * (runs.len() as u64 - 1));
-        Self { losses: (!record.lost().is_empty()).into(), ..Self::of_row(INODE_BYTES + layout, detail) }
+        Self::of_row(INODE_BYTES + layout, detail)
     }
 
     pub(super) fn of_entry(link: &Link) -> Self {
@@ -146,7 +140,6 @@ impl AddAssign for Totals {
         self.record_bytes = self.record_bytes.wrapping_add(other.record_bytes);
         self.garbage_chunks = self.garbage_chunks.wrapping_add(other.garbage_chunks);
         self.retained_bytes = self.retained_bytes.wrapping_add(other.retained_bytes);
-        self.losses = self.losses.wrapping_add(other.losses);
     }
 }
 
@@ -156,6 +149,5 @@ impl SubAssign for Totals {
         self.record_bytes = self.record_bytes.wrapping_sub(other.record_bytes);
         self.garbage_chunks = self.garbage_chunks.wrapping_sub(other.garbage_chunks);
         self.retained_bytes = self.retained_bytes.wrapping_sub(other.retained_bytes);
-        self.losses = self.losses.wrapping_sub(other.losses);
     }
 }

@@ -80,8 +80,6 @@ pub struct WriteHistory {
     pub accepted: Epoch,
     /// The generation and the index of each chunk that a restore found changed in place, in order.
     pub changed_since_backup: Vec<(u64, u64)>,
-    /// The generation and the indexes of the chunks that the last restore did not find on their chains. Only for the status.
-    pub missing: Vec<(u64, std::ops::Range<u64>)>,
 }
 
 impl Inode {
@@ -122,7 +120,7 @@ impl Tree {
         after.map(|it| it.last_write).or_else(live).is_some_and(LastWrite::is_dense)
     }
 
-    /// The change that saves a live file's `LastWrite` before a write epoch begins, if a snapshot or a doubt needs it.
+    /// The change that saves a live file's [`LastWrite`] before a write epoch begins, if a snapshot or a doubt needs it.
     pub fn milestone_before_write(&self, inode: InodeId, epoch: Epoch) -> Option<Change> {
         let (file, frozen_below) = (self.inodes.get(&inode)?, self.frozen_below(inode));
         let (saved_at, saved_below) =

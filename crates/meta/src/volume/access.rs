@@ -101,23 +101,8 @@ impl Volume {
             }
             Request::Join(join) if join.appends.is_empty() => self.check_not_overdue(join.client),
             Request::Poll(poll) => self.check_not_overdue(poll.client),
-            Request::Usage
-            | Request::FilesOnChains { .. }
-            | Request::Judge(_)
-            | Request::CheckSettled(_)
-            | Request::UnsettledFiles { .. }
-                if may_read =>
-            {
-                Ok(())
-            }
-            Request::Call(call)
-                if matches!(
-                    call.operation,
-                    Operation::Release | Operation::Leave | Operation::SettleWrites { .. }
-                ) =>
-            {
-                Ok(())
-            }
+            Request::Usage | Request::FilesOnChains { .. } | Request::Judge(_) if may_read => Ok(()),
+            Request::Call(call) if matches!(call.operation, Operation::Release | Operation::Leave) => Ok(()),
             Request::Call(call) if may_read => check_only_reads(&call.operation),
             Request::Call(call) => return self.filter_traversal(scope, &mut call.operation),
             _ => Err(Error::Forbidden),
@@ -215,9 +200,6 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::List { .. }
         | Operation::ListSnapshots { .. }
         | Operation::ListViews { .. }
-        | Operation::LeasePage { .. }
-        | Operation::ListPage { .. }
-        | Operation::ReturnPages { .. }
         | Operation::ListSchedules { .. }
         | Operation::CheckNames { .. }
         | Operation::GetXattr { .. }
@@ -225,7 +207,6 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::ReportSize { .. }
         | Operation::ConfirmLocks { .. }
         | Operation::FollowSize { .. }
-        | Operation::OrderedSize { .. }
         | Operation::ConfirmSize { .. }
         | Operation::Sync { .. }
         | Operation::TestLock { .. } => Ok(()),

@@ -13,9 +13,9 @@
 //!   are written.
 //! - A record is acknowledged early only once the file is durably marked in `Tree::appending`. A new leader
 //!   takes such a file's backlog to be incomplete until every live session has joined.
-//! - Unless its [policy](super::interests) lets a client buffer, a record is acknowledged early only if two machines have
-//!   it: its writer's and this leader's. `Tree::early_appends` names the clients whose appends may have returned early, so a
-//!   new leader knows whether a missing writer has taken any with it.
+//! - While another client is an [appender](super::syncs), a small append returns early only if the backlog is late, and a
+//!   large one never does. `Tree::early_appends` names the clients whose appends may have returned early, so a new leader
+//!   knows whether a missing writer has taken any with it.
 //! - A record is not acknowledged early while the file ends in a chunk that may be overwritten. A later
 //!   overwrite goes straight to the chain and would arrive first, so a reader could see the overwrite without
 //!   the earlier append.
@@ -26,16 +26,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, Range};
+use std::time::Duration;
 
 use bytes::Bytes;
-use catena_types::sabotage::Bug;
-use catena_types::{CHUNK_BYTES, ClientId, Epoch, Feature, InodeId, Layout, MAX_FILE_BYTES, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, Feature, InodeId, Layout, MAX_FILE_BYTES, Moment};
 use catena_wire::meta::{
-    Error, MAX_APPEND_BYTES, MAX_DIRECT_APPEND_BYTES, Operation, Ordered, PendingAppend, SHARED_IDLE, Serial,
-    Unsynced,
+    Error, MAX_APPEND_BYTES, MAX_DIRECT_APPEND_BYTES, Operation, Ordered, PendingAppend, Reply, SHARED_IDLE,
+    Serial, Unsynced,
 };
 
-use super::append_leases::AppendLease;
 use super::direct_appends::{DirectRecords, Key};
 use super::journal::Gate;
 use super::waiters::Waiter;
@@ -50,6 +49,8 @@ const BUSY_BYTES: usize = 256 << 20;
 const MAX_ALL_BACKLOGS_BYTES: usize = 1 << 30;
 /// What a record costs besides its bytes.
 const OVERHEAD_BYTES: usize = 128;
+/// A backlog is *late* if its first record has waited this long. Small appends then stop waiting for the drives.
+const LATE_AFTER: Duration = Duration::from_millis(500);
 /// Stands for the last early append of a writer that may make more, so that those need no commit.
 const ANY_SERIAL: Serial = Serial(u64::MAX);
 
@@ -67,36 +68,6 @@ pub struct Backlog {
     committing: VecDeque<(Gate, Serial)>,
     last_used: Moment,
     pub(super) direct: DirectRecords,
-    pub(super) lease: Option<AppendLease>,
-    /// The writer, the epoch and the end of the latest record, if that was an [ordered write](super::ordered_writes).
-    last_write: Option<(ClientId, Epoch, u64)>,
-}
-
-impl Backlog {
-    pub(super) fn ends_with(&self, serial: Serial) -> bool {
-        self.lease.is_none() && self.records.back().is_some_and(|last| last.serial == serial)
-    }
-
-    /// The last record, if it and the one before are both the client's.
-    pub(super) fn last_of_several(&self, client: ClientId) -> Option<&Record> {
-        let mut own = self.records.iter().rev().take_while(|record| record.client == client);
-        own.next().filter(|_| own.next().is_some())
-    }
-
-    /// The writer of the first record that would not lie at its offset, in a file of this size.
-    pub(super) fn first_misplaced(&self, mut size: u64) -> Option<ClientId> {
-        let is_misplaced = |record: &&Record| {
-            let start = size;
-            size += record.length();
-            record.offset.is_some_and(|offset| offset != start)
-        };
-        self.records.iter().find(is_misplaced).map(|record| record.client)
-    }
-}
-
-/// What the loss of a record with this [offset](Record::offset) means.
-pub(super) fn lost_with(offset: Option<u64>) -> Unsynced {
-    offset.map_or(Unsynced::Appends, |_| Unsynced::Writes)
 }
 
 #[derive(Debug)]
@@ -105,35 +76,16 @@ pub(super) struct Record {
     sequence: u64,
     serial: Serial,
     bytes: Bytes,
+    ordered_at: Moment,
     /// The append may have returned to the application already, or its caller may be gone.
     is_acknowledged: bool,
     /// The append returns only once it is durable, so its loss is no dropped write.
     caller_waits: bool,
     /// Set, and `bytes` empty, if its writer writes it.
     direct_length: Option<u64>,
-    /// Where it must lie, if it is no append.
-    pub(super) offset: Option<u64>,
 }
 
 impl Record {
-    pub(super) fn acknowledged(
-        (client, sequence): Key,
-        serial: Serial,
-        bytes: Bytes,
-        offset: Option<u64>,
-    ) -> Self {
-        Self {
-            client,
-            sequence,
-            serial,
-            bytes,
-            is_acknowledged: true,
-            caller_waits: false,
-            direct_length: None,
-            offset,
-        }
-    }
-
     fn length(&self) -> u64 {
         self.direct_length.unwrap_or(self.bytes.len() as u64)
     }
@@ -173,24 +125,13 @@ impl Backlogs {
         self.files.get_mut(inode)
     }
 
-    /// Whether the file has unwritten records, or a writer may yet bring some.
+    /// Whether the file has unwritten records, or a writer that has not joined yet may bring some.
     pub fn is_pending(&self, inode: InodeId) -> bool {
-        self.files.get(&inode).is_some_and(|backlog| {
-            backlog.is_incomplete || !backlog.records.is_empty() || backlog.lease.is_some()
-        })
+        self.files.get(&inode).is_some_and(|backlog| backlog.is_incomplete || !backlog.records.is_empty())
     }
 
     pub fn has_records_of_others(&self, inode: InodeId, client: ClientId) -> bool {
-        self.files.get(&inode).is_some_and(|backlog| {
-            backlog.lease.is_some_and(|it| it.holder != client)
-                || backlog.records.iter().any(|it| it.client != client)
-        })
-    }
-
-    /// Whether any unwritten records are ordered writes of the client. Those follow no other record, so the last one tells.
-    pub fn has_only_writes_of(&self, inode: InodeId, client: ClientId) -> bool {
-        let last = self.files.get(&inode).and_then(|backlog| backlog.records.back());
-        last.is_none_or(|last| last.client == client && last.offset.is_some())
+        self.files.get(&inode).is_some_and(|backlog| backlog.records.iter().any(|it| it.client != client))
     }
 
     /// For a call that nobody waits for any more. Later calls then wait for its record, and cannot be overtaken by it.
@@ -205,13 +146,8 @@ impl Backlogs {
         records.for_each(|record| record.is_acknowledged |= record.client == client);
     }
 
-    pub fn inodes(&self) -> Vec<InodeId> {
-        self.files.keys().copied().collect()
-    }
-
-    /// Whether the file is sure to be in `Tree::appending` until then.
-    pub fn stays_marked(&self, inode: InodeId, until: Moment) -> bool {
-        self.files.get(&inode).is_some_and(|backlog| until < backlog.last_used + SHARED_IDLE)
+    pub fn gate_of_order(&self, inode: InodeId) -> Gate {
+        self.files[&inode].marked
     }
 
     /// Has the volume try to write the file's backlog, once the woken calls have been attempted.
@@ -246,15 +182,16 @@ impl Volume {
     /// Takes a record that an earlier leader acknowledged to a joining client. A client sends its records in
     /// order.
     pub(super) fn reclaim_append(&mut self, client: ClientId, unwritten: PendingAppend) {
-        let PendingAppend { inode, sequence, serial, bytes, direct_length, offset } = unwritten;
-        if self.return_append_lease((client, sequence), inode, serial, &bytes) {
-            return;
-        }
-        let caller_waits = direct_length.is_some() && !self.may_have_early_appends(inode, client);
+        let PendingAppend { inode, sequence, serial, bytes, direct_length } = unwritten;
         let record = Record {
-            caller_waits,
+            client,
+            sequence,
+            serial,
+            bytes,
+            ordered_at: self.now.moment,
+            is_acknowledged: true,
+            caller_waits: direct_length.is_some() && !self.may_have_early_appends(inode, client),
             direct_length,
-            ..Record::acknowledged((client, sequence), serial, bytes, offset)
         };
         let has_place = self.backlogs.get(&inode).is_some_and(|backlog| backlog.is_incomplete)
             && serial >= self.tree.appending[&inode];
@@ -276,7 +213,7 @@ impl Volume {
 
     /// Orders a record, and parks the call. It is answered from its outcome once the record is written.
     pub(super) fn append(&mut self, waiter: &Waiter, inode: InodeId, bytes: &Bytes) -> AttemptError {
-        self.order(waiter, inode, (None, bytes), None).expect_err("only an order is answered early")
+        self.order(waiter, inode, bytes, None).expect_err("only an order is answered early")
     }
 
     /// Gives the record its place. Once it has been acknowledged, a retry waits until the record is written, because the
@@ -285,23 +222,23 @@ impl Volume {
         &mut self,
         waiter: &Waiter,
         inode: InodeId,
-        (offset, bytes): (Option<u64>, &Bytes),
+        bytes: &Bytes,
         oldest: Option<Serial>,
-    ) -> Attempt<Ordered> {
+    ) -> Attempt<Reply> {
         let Waiter { client, sequence, .. } = *waiter;
         if !self.session(client).backlogged.contains(&sequence) {
             self.check_none_lost(client, inode, oldest)?;
             if bytes.len() > MAX_APPEND_BYTES {
                 return Err(Error::Invalid.into());
             }
-            offset.map_or(Ok(()), |offset| self.check_at_end(client, inode, offset))?;
             self.admit_append(waiter, inode, bytes.len() as u64)?;
             let record = self.waiting_record(waiter, inode, bytes.clone(), None);
-            self.enqueue(inode, Record { offset, ..record });
+            self.enqueue(inode, record);
             self.backlogs.schedule(inode);
         }
-        let may_return =
-            !matches!(waiter.operation, Operation::Append { .. }) && self.may_answer_early(inode, client);
+        let may_return = matches!(waiter.operation, Operation::OrderAppend { .. })
+            && !self.tree.is_end_overwritable(inode)
+            && (!self.has_other_writer(inode, client) || self.is_late(inode));
         let records = self.backlogs.get_mut(&inode).filter(|_| may_return).map(|it| it.records.iter_mut());
         let record = records.and_then(|mut it| it.rfind(|it| (it.client, it.sequence) == (client, sequence)));
         let Some(record) = record.filter(|record| !record.is_acknowledged) else {
@@ -311,13 +248,7 @@ impl Volume {
         (record.is_acknowledged, record.caller_waits) = (true, false);
         let serial = record.serial;
         self.record_early_append(inode, client, serial);
-        Ok(Ordered { serial, durable_below: self.durable_below(inode) })
-    }
-
-    /// Passes once a later leader would wait for the client's records, or report their loss.
-    pub(super) fn gate_of_order(&self, inode: InodeId, client: ClientId) -> Gate {
-        let session = self.sessions.get(&client);
-        self.backlogs[&inode].marked.max(session.map_or(Gate::default(), |it| it.early_appends_gate))
+        Ok(Reply::Ordered(Ordered { serial, durable_below: self.durable_below(inode) }))
     }
 
     /// A record whose append waits until it is written.
@@ -333,26 +264,16 @@ impl Volume {
             sequence: waiter.sequence,
             serial: self.next_record_serial(inode),
             bytes,
+            ordered_at: self.now.moment,
             is_acknowledged: false,
             caller_waits: true,
             direct_length,
-            offset: None,
         }
     }
 
-    /// For a record whose bytes this leader has.
-    pub(super) fn may_answer_early(&self, inode: InodeId, client: ClientId) -> bool {
-        let has_two_copies = self.sessions.get(&client).is_some_and(|session| !session.is_on_leaders_machine)
-            || Bug::LoneCopyAcknowledged.is_on();
-        // A dead writer's direct record takes its later records with it.
-        let follows_direct = self.backlogs.get(&inode).is_some_and(|it| it.direct.has_any_of(client));
-        !self.tree.is_end_overwritable(inode)
-            && (has_two_copies && !follows_direct || self.policy(inode, client).may_buffer)
-    }
-
-    /// Call before the client's join is answered.
-    pub fn record_on_leaders_machine(&mut self, client: ClientId) {
-        self.sessions.get_mut(&client).into_iter().for_each(|session| session.is_on_leaders_machine = true);
+    fn is_late(&self, inode: InodeId) -> bool {
+        let first = self.backlogs.get(&inode).and_then(|backlog| backlog.records.front());
+        first.is_some_and(|first| self.now.moment - first.ordered_at >= LATE_AFTER)
     }
 
     /// Puts a record that its writer will write at the end of the backlog.
@@ -369,13 +290,11 @@ impl Volume {
         let caller_waits =
             matches!(waiter.operation, Operation::OrderDirectAppend { caller_waits: true, .. })
                 || self.tree.is_end_overwritable(inode)
-                || !self.policy(inode, client).may_buffer;
+                || self.has_other_writer(inode, client);
         let record = self.waiting_record(waiter, inode, Bytes::new(), Some(length));
         let serial = record.serial;
         self.enqueue(inode, Record { is_acknowledged: true, caller_waits, ..record });
-        if caller_waits {
-            self.limit_early_appends(inode, client);
-        } else {
+        if !caller_waits {
             self.record_early_append(inode, client, serial);
         }
         Ok(Ordered { serial, durable_below: self.durable_below(inode) })
@@ -397,25 +316,11 @@ impl Volume {
     }
 
     /// The size that the file will have once its backlog is written.
-    pub(super) fn end_of_backlog(&self, inode: InodeId) -> u64 {
+    fn end_of_backlog(&self, inode: InodeId) -> u64 {
         let length = |backlog: &Backlog| {
             (backlog.cost_bytes - backlog.records.len() * OVERHEAD_BYTES) as u64 + backlog.direct.bytes()
         };
         self.tree.inodes[&inode].record.size + self.backlogs.get(&inode).map_or(0, length)
-    }
-
-    /// [`Self::end_of_backlog`], if meta has the bytes of every write that has returned, and a `stat` would wait for just those.
-    pub(super) fn ordered_size(&self, inode: InodeId) -> Option<u64> {
-        let backlog = self.backlogs.get(&inode)?;
-        let is_known = !backlog.is_incomplete
-            && backlog.lease.is_none()
-            && backlog.records.iter().all(|it| it.is_acknowledged && it.direct_length.is_none())
-            && self.tree.write_epochs.get(&inode).is_some_and(|epoch| !epoch.owned)
-            && self.tree.range_leases_in(inode, 0..u64::MAX).next().is_none()
-            && self.tree.taint(inode) < Taint::Suspect
-            && !self.tree.is_end_overwritable(inode)
-            && self.tree.reservations_in(inode, 0..u64::MAX).next().is_none();
-        is_known.then(|| self.end_of_backlog(inode))
     }
 
     /// Succeeds once an overwrite that ends at `end` can overtake no append, now or later in the write epoch.
@@ -462,9 +367,6 @@ impl Volume {
     /// Succeeds once the file holds every record that had been acknowledged by `serial`.
     pub(super) fn await_appends(&mut self, inode: InodeId, serial: Serial) -> Attempt {
         self.complete_backlog(inode)?;
-        if !Bug::SizeIgnoresAppendLease.is_on() {
-            self.recall_append_lease(inode, serial)?;
-        }
         let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
         let first = records.find(|record| record.is_acknowledged);
         if first.is_some_and(|first| first.serial <= serial) {
@@ -476,7 +378,6 @@ impl Volume {
 
     /// Succeeds once no record is left to write, and keeps new ones out until then.
     pub(super) fn drain_backlog(&mut self, inode: InodeId) -> Attempt {
-        let _ = self.recall_append_lease(inode, Serial(u64::MAX));
         if self.complete_backlog(inode).is_err() || self.backlogs.is_pending(inode) {
             Err(self.waiters.block(inode))
         } else {
@@ -542,7 +443,6 @@ impl Volume {
         let loss = if error == Error::NoSpace { Loss::NoSpace } else { Loss::Damaged };
         let count = self.backlogs[&inode].records.len();
         self.finish_batch(inode, count, |volume, record| volume.lose(inode, record, loss));
-        self.revoke_append_lease(inode);
     }
 
     /// Drops one writer's records, of which there must be one. The others keep their order, and move up.
@@ -551,9 +451,6 @@ impl Volume {
         records.make_contiguous().sort_by_key(|record| record.client != client);
         let count = records.partition_point(|record| record.client == client);
         self.finish_batch(inode, count, |volume, record| volume.lose(inode, record, loss));
-        if self.append_lease(inode).is_some_and(|lease| lease.holder == client) {
-            self.revoke_append_lease(inode);
-        }
     }
 
     /// Drops a direct record whose append has not returned. The writer's other records stay. The stored outcome keeps a
@@ -581,11 +478,14 @@ impl Volume {
             if !is_awaited {
                 let _ = self.complete_backlog(inode);
             }
-            self.tick_append_lease(inode);
             let backlog = &self.backlogs[&inode];
+            let has_waiting_appends = backlog.records.iter().any(|record| !record.is_acknowledged);
             let is_durable = backlog.committing.back().is_none_or(|(gate, _)| *gate <= self.journal.passed());
             if self.backlogs.is_pending(inode) {
                 self.backlogs.schedule(inode);
+                if self.is_late(inode) && has_waiting_appends {
+                    self.waiters.wake(inode);
+                }
             } else if is_durable && self.now.moment - backlog.last_used >= SHARED_IDLE {
                 self.clear_appending(inode);
             }
@@ -607,7 +507,7 @@ impl Volume {
         serial
     }
 
-    pub(super) fn mark_appending(&mut self, inode: InodeId, from: Serial) {
+    fn mark_appending(&mut self, inode: InodeId, from: Serial) {
         self.change(Change::Appending { inode, from: Some(from) });
         self.backlogs.files.entry(inode).or_default().marked = self.journal.gate();
     }
@@ -623,23 +523,17 @@ impl Volume {
         let early = Vec::from_iter(self.early_appenders(inode));
         for client in Vec::from_iter(self.tree.writers_of(inode).chain(early.iter().copied())) {
             if self.may_have_unreclaimed_appends(inode, client) {
-                self.record_dropped(inode, self.kind_of_pending_records(inode));
+                self.record_dropped(inode, Unsynced::Writes);
             }
         }
         let backlog = self.backlogs.get_mut(&inode).expect("it was just found");
         backlog.is_incomplete = false;
         backlog.records.make_contiguous().sort_by_key(|record| record.serial);
-        self.drop_misplaced_writes(inode);
         early.into_iter().for_each(|client| self.limit_early_appends(inode, client));
         let from = self.first_unwritten(inode);
         self.mark_appending(inode, from);
         self.backlogs.schedule(inode);
         Ok(())
-    }
-
-    /// What a writer that does not return to a new leader may have taken with it.
-    pub(super) fn kind_of_pending_records(&self, inode: InodeId) -> Unsynced {
-        if self.tree.with_ordered_writes.contains(&inode) { Unsynced::Writes } else { Unsynced::Appends }
     }
 
     /// Whether the client may have appends that returned under an earlier leader, and that this one lacks.
@@ -671,8 +565,10 @@ impl Volume {
             && self.tree.early_appends.get(&(inode, client)) != Some(&serial)
         {
             self.change(Change::EarlyAppend { inode, client, serial });
-            let gate = self.journal.gate();
-            self.sessions.get_mut(&client).into_iter().for_each(|session| session.early_appends_gate = gate);
+            self.backlogs
+                .get_mut(&inode)
+                .into_iter()
+                .for_each(|backlog| backlog.marked = self.journal.gate());
         }
     }
 
@@ -683,33 +579,21 @@ impl Volume {
         {
             let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
             let last = records.rfind(|it| it.client == client && !it.caller_waits);
-            let leased = self.append_lease(inode).filter(|it| it.holder == client).map(|it| it.serial);
-            self.set_last_early_append(
-                inode,
-                client,
-                leased.or(last.map(|it| it.serial)).unwrap_or_default(),
-            );
-        }
-    }
-
-    /// For a client that falls silent or stops, so that the loss of this leader too does not count as a loss of records.
-    pub(super) fn limit_all_early_appends(&mut self, client: ClientId) {
-        for inode in Vec::from_iter(self.backlogs.files.keys().copied()) {
-            self.limit_early_appends(inode, client);
+            self.set_last_early_append(inode, client, last.map_or(Serial(0), |record| record.serial));
         }
     }
 
     /// Succeeds once no append that has returned needs another client to write it, and keeps new ones out until then.
     pub(super) fn end_early_appends_of_others(&mut self, inode: InodeId, client: ClientId) -> Attempt {
-        if self.append_lease(inode).is_some_and(|lease| lease.holder != client) {
-            self.recall_append_lease(inode, Serial(u64::MAX))?;
-        }
         let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
         if records
             .any(|record| record.client != client && !record.caller_waits && record.direct_length.is_some())
         {
             return Err(self.waiters.block(inode));
         }
+        Vec::from_iter(self.early_appenders(inode))
+            .into_iter()
+            .for_each(|it| self.limit_early_appends(inode, it));
         Ok(())
     }
 
@@ -734,7 +618,6 @@ impl Volume {
 
     fn admit_append(&mut self, waiter: &Waiter, inode: InodeId, length: u64) -> Attempt {
         let size = self.tree.file(inode)?.record.size;
-        self.recall_append_lease(inode, Serial(u64::MAX))?;
         let cost_bytes = self.backlogs.get(&inode).map_or(0, |backlog| backlog.cost_bytes);
         let end = self.end_of_backlog(inode) + length;
         if end > MAX_FILE_BYTES {
@@ -771,21 +654,10 @@ impl Volume {
         Ok(())
     }
 
-    pub(super) fn enqueue(&mut self, inode: InodeId, record: Record) {
+    fn enqueue(&mut self, inode: InodeId, record: Record) {
         self.session(record.client).backlogged.insert(record.sequence);
         self.room.hold(record.length());
-        let is_write = record.offset.is_some() && self.tree.format_level.allows(Feature::QuickLogs);
-        if is_write && !self.tree.with_ordered_writes.contains(&inode) {
-            self.change(Change::OrderedWrites { inode });
-        }
         let backlog = self.backlogs.files.get_mut(&inode).expect("the file is marked");
-        let epoch = self.tree.write_epochs.get(&inode).copied().unwrap_or_default().epoch;
-        // The size at which a run of ordered writes begins must be durable.
-        if record.offset.is_some_and(|offset| backlog.last_write != Some((record.client, epoch, offset))) {
-            backlog.marked = backlog.marked.max(self.journal.gate());
-        }
-        backlog.last_write =
-            record.offset.map(|offset| (record.client, epoch, offset.saturating_add(record.length())));
         self.backlogs.cost_bytes += record.cost_bytes();
         backlog.cost_bytes += record.cost_bytes();
         backlog.last_used = self.now.moment;
@@ -828,7 +700,7 @@ impl Volume {
 
     fn lose(&mut self, inode: InodeId, record: &Record, loss: Loss) {
         if !record.caller_waits {
-            self.record_dropped(inode, lost_with(record.offset));
+            self.record_dropped(inode, Unsynced::Writes);
         }
         self.tell_writer_of_loss(inode, record, loss);
     }
@@ -846,9 +718,9 @@ impl Volume {
         }
     }
 
-    pub(super) fn first_unwritten(&mut self, inode: InodeId) -> Serial {
+    fn first_unwritten(&mut self, inode: InodeId) -> Serial {
         let first = self.backlogs[&inode].records.front().map(|record| record.serial);
-        first.or(self.append_lease(inode).map(|lease| lease.serial)).unwrap_or_else(|| self.next_serial())
+        first.unwrap_or_else(|| self.next_serial())
     }
 
     fn durable_below(&mut self, inode: InodeId) -> Serial {

@@ -27,24 +27,14 @@ impl Tree {
 }
 
 impl Volume {
-    /// Checks the owners that `changes` expects, and works out the mode that clearing set-ID bits leaves.
-    pub(super) fn prepare_changes(
-        &self,
-        inode: InodeId,
-        mut changes: AttributeChanges,
-    ) -> Result<AttributeChanges, Error> {
+    pub(super) fn set_attributes(&mut self, inode: InodeId, mut changes: AttributeChanges) -> Attempt {
         let record = &self.tree.inode(inode)?.record;
         if changes.if_owned_by.is_some_and(|owners| (owners.uid, owners.gid) != (record.uid, record.gid)) {
-            return Err(Error::OwnersChanged);
+            return Err(Error::OwnersChanged.into());
         }
         if let Some(rule) = changes.clear_set_id {
             changes.permissions = rule.apply(record.kind, record.permissions);
         }
-        Ok(changes)
-    }
-
-    pub(super) fn set_attributes(&mut self, inode: InodeId, changes: AttributeChanges) -> Attempt {
-        let mut changes = self.prepare_changes(inode, changes)?;
         if let Some(size) = changes.size {
             if size > MAX_FILE_BYTES {
                 return Err(Error::FileTooLarge.into());
@@ -70,12 +60,6 @@ impl Volume {
                 self.reduce_preallocation(inode, &(size..u64::MAX), size, preallocated);
             }
         }
-        self.store_attributes(inode, changes);
-        Ok(())
-    }
-
-    pub(super) fn store_attributes(&mut self, inode: InodeId, changes: AttributeChanges) {
-        let AttributeChanges { permissions, uid, gid, size, accessed, modified, .. } = changes;
         let wall = self.now.wall;
         let time = |time| if let SetTime::To(time) = time { time } else { wall };
         self.update(inode, |record| {
@@ -87,6 +71,7 @@ impl Volume {
             record.modified = modified.or(size.map(|_| SetTime::Now)).map_or(record.modified, time);
             record.changed = wall;
         });
+        Ok(())
     }
 
     pub(super) fn remove_xattr(&mut self, inode: InodeId, name: &[u8]) -> Attempt {

@@ -3,8 +3,8 @@
 
 use catena_types::{ClientId, Epoch, Feature, InodeId};
 use catena_wire::meta::{
-    AfterCommit, Call, Commit, Error, Found, InodeInfo, LeaseMode, Operation, Reply, Response, Serial,
-    UNLIMITED, Want,
+    AfterCommit, Call, Commit, Error, InodeInfo, LeaseMode, Operation, Reply, Response, Serial, UNLIMITED,
+    Want,
 };
 
 use super::access::is_guest;
@@ -31,7 +31,6 @@ impl Volume {
         if let Err(error) = self.admit(client, join_serial) {
             return self.reply_when_durable(ticket, Err(error));
         }
-        self.settle_ended_contacts();
         let abandons = releases.iter().any(|release| release.abandon);
         releases.into_iter().for_each(|release| self.release(client, release));
         if withdraw {
@@ -95,9 +94,7 @@ impl Volume {
         let error = match operation {
             _ if self.tree.outcomes.contains_key(&(client, sequence)) => return,
             _ if !self.session(client).backlogged.contains(&sequence) => Error::Withdrawn,
-            Operation::Append { inode, .. }
-            | Operation::OrderAppend { inode, .. }
-            | Operation::OrderWrite { inode, .. } => {
+            Operation::Append { inode, .. } | Operation::OrderAppend { inode, .. } => {
                 self.backlogs.acknowledge_call(*inode, client, sequence);
                 Error::Unfinished
             }
@@ -112,7 +109,7 @@ impl Volume {
     }
 
     /// A copy of the call that was delayed on the way must not succeed after this one failed.
-    pub(super) fn record_failure(&mut self, client: ClientId, sequence: u64, error: Error) {
+    fn record_failure(&mut self, client: ClientId, sequence: u64, error: Error) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
         session.failed.insert(sequence, error);
         if is_guest(client) && session.failed.len() > MAX_FAILURES_OF_GUEST {
@@ -124,16 +121,8 @@ impl Volume {
     pub(super) fn attempt(&mut self, mut waiter: Waiter, calls: Option<usize>) {
         self.contention.begin_attempt();
         self.waiters.last_blocked = None;
-        let (confirmed, open_bytes) =
-            (self.gate_of_confirmed_proposal(&waiter.operation), self.journal.open_bytes());
         match self.resume(&waiter).map_err(|error| self.wait_if_space_is_coming(error, waiter.since)) {
-            Ok(reply) => match confirmed {
-                Some(gate) => {
-                    self.journal.mark_deferrable(open_bytes);
-                    self.answer_behind(gate, &waiter, Ok(reply));
-                }
-                None => self.answer(&waiter, Ok(reply)),
-            },
+            Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(AttemptError::Fail(error)) => self.answer(&waiter, Err(error)),
             Err(AttemptError::Wait(inode)) if !self.may_wait(&waiter, inode, calls) => {
                 self.answer(&waiter, Err(Error::Busy))
@@ -202,10 +191,6 @@ impl Volume {
         {
             self.record_failure(waiter.client, waiter.sequence, error);
         }
-        self.answer_behind(gate, waiter, response);
-    }
-
-    fn answer_behind(&mut self, gate: Gate, waiter: &Waiter, response: Response) {
         let Some(session) = self.sessions.get_mut(&waiter.client) else { return };
         if let Some(ticket) = session.tickets.remove(&waiter.sequence) {
             self.journal.send(gate, Output::Reply(ticket, response));
@@ -232,7 +217,6 @@ impl Volume {
                 | Operation::AnnounceSize { .. },
                 Ok(Reply::InodeInfo(info)),
             ) => self.gate_of_info(info),
-            (Operation::LeasePage { .. } | Operation::ReturnPages { .. }, Ok(_)) => Gate::default(),
             (_, Ok(Reply::Found(found))) => self.gate_of_info(&found.info),
             (
                 Operation::ResumeWriting { inode, .. } | Operation::SetWriter { inode, is_writer: true, .. },
@@ -241,16 +225,11 @@ impl Volume {
             (Operation::RequestQuota { .. } | Operation::SetWriter { is_writer: false, .. }, Ok(_)) => {
                 Gate::default()
             }
-            // Any truncate came before the write epoch.
-            (Operation::OrderedSize { inode }, _) => self.journal.gate_of_write_epoch(*inode),
-            (Operation::AnnounceAppend { .. }, _) => Gate::default(),
-            (Operation::ReturnAppendLease { .. }, Ok(_)) | (_, Err(Error::NotAtEnd)) => Gate::default(),
-            (
-                Operation::OrderAppend { inode, .. } | Operation::OrderWrite { inode, .. },
-                Ok(Reply::Ordered(_) | Reply::OrderedAndLeased { .. }),
-            ) => self.gate_of_order(*inode, waiter.client),
+            (Operation::OrderAppend { inode, .. }, Ok(Reply::Ordered(_))) => {
+                self.backlogs.gate_of_order(*inode)
+            }
             (Operation::OrderDirectAppend { inode, .. }, Ok(Reply::OrderedDirect { .. })) => {
-                self.gate_of_order(*inode, waiter.client)
+                self.backlogs.gate_of_order(*inode)
             }
             (Operation::PlaceDirectAppend { inode, .. }, Ok(Reply::Placed(_))) => {
                 self.journal.gate_of_write_epoch(*inode)
@@ -285,10 +264,7 @@ impl Volume {
         }
         match self.tree.outcomes.get(&(waiter.client, waiter.sequence)) {
             Some(&outcome) => self.reply_from_outcome(waiter, outcome),
-            None => {
-                self.await_contact(waiter)?;
-                self.await_expired_sessions(waiter.client).and_then(|()| self.execute(waiter))
-            }
+            None => self.await_expired_sessions(waiter.client).and_then(|()| self.execute(waiter)),
         }
     }
 
@@ -302,7 +278,6 @@ impl Volume {
         }
         self.check_not_executed(waiter)?;
         self.pass_barrier(&waiter.operation)?;
-        self.respect_steady_end(&waiter.operation)?;
         let outcome = match &waiter.operation {
             Operation::Release
             | Operation::ReportSize { .. }
@@ -332,41 +307,18 @@ impl Volume {
                 }
                 return self.acquire(waiter.context(), *inode, Want::Name).map(reply);
             }
-            &Operation::OrderedSize { inode } => {
-                return Ok(self.ordered_size(inode).map_or(Reply::Done, |offset| Reply::Appended { offset }));
-            }
-            &Operation::AnnounceAppend { inode } if !self.is_followed(inode, client) => {
-                return Err(Error::NotFound.into());
-            }
-            &Operation::AnnounceAppend { inode } => {
-                return self.announce_size(waiter, inode, None).map(|()| Reply::Done);
-            }
             Operation::AnnounceSize { inode, end } => {
                 self.announce_size(waiter, *inode, *end)?;
                 return self.acquire(waiter.context(), *inode, Want::Name).map(reply);
             }
             Operation::Locate { inode, bytes } => {
-                let mut info = self.locate(waiter.context(), *inode, bytes)?;
-                if bytes.start < info.attributes.size && info.attributes.size < bytes.end {
-                    info.steady_ms = self.keep_end_steady(*inode, waiter.since).as_millis() as u32;
-                }
-                return Ok(reply(info));
+                return self.locate(waiter.context(), *inode, bytes).map(reply);
             }
             Operation::List { directory, after, limit } => {
                 return Ok(self.tree.list(*directory, *after, *limit)?);
             }
             Operation::ListViews { directory, from } => {
                 return Ok(Reply::ViewPage(self.list_views(*directory, *from)?));
-            }
-            &Operation::ListPage { directory, after } => {
-                return Ok(Reply::TreePage(self.list_page(directory, after)?));
-            }
-            &Operation::LeasePage { directory, from } => {
-                return Ok(self.lease_page(client, directory, from).map_or(Reply::Done, Reply::TreePage));
-            }
-            &Operation::ReturnPages { directory, serial } => {
-                self.tree_leases.take_back(directory, client, serial);
-                return Ok(Reply::Done);
             }
             Operation::CheckNames { inode, names } => return Ok(self.tree.check_names(*inode, names)?),
             Operation::GetXattr { inode, name } => return Ok(self.tree.get_xattr(*inode, name)?),
@@ -381,14 +333,7 @@ impl Volume {
             }
             Operation::Append { inode, bytes } => return Err(self.append(waiter, *inode, bytes)),
             Operation::OrderAppend { inode, bytes, oldest_pending: oldest } => {
-                return self.order(waiter, *inode, (None, bytes), *oldest).map(Reply::Ordered);
-            }
-            Operation::OrderWrite { inode, offset, bytes, oldest_pending: oldest } => {
-                return self.order_write(waiter, *inode, (*offset, bytes), *oldest);
-            }
-            Operation::ReturnAppendLease { inode, lease, bytes } => {
-                self.return_append_lease((client, waiter.sequence), *inode, *lease, bytes);
-                return Ok(Reply::Done);
+                return self.order(waiter, *inode, bytes, *oldest);
             }
             Operation::OrderDirectAppend { inode, length, oldest_pending: oldest, .. } => {
                 return self.order_direct(waiter, *inode, *length, *oldest);
@@ -399,10 +344,6 @@ impl Volume {
             Operation::AwaitAppends { inode, oldest_pending: oldest } => {
                 self.await_appends(*inode, waiter.arrived)?;
                 self.check_none_lost(client, *inode, Some(*oldest))?;
-                return Ok(Reply::Done);
-            }
-            &Operation::SettleWrites { has_reported_losses } => {
-                self.settle_writes(client, has_reported_losses);
                 return Ok(Reply::Done);
             }
             Operation::Sync { inode, known_loss, .. } => {
@@ -421,13 +362,11 @@ impl Volume {
                 self.top_up_grant_to_buffer(*inode);
                 return Ok(self.quota_grant_reply(*inode));
             }
-            &Operation::SetAppender { inode, is_appender } => {
-                self.record_older_appender(waiter, inode, is_appender);
-                return self.enforce_interest(client, inode).map(|()| Reply::Done);
+            Operation::SetAppender { inode, is_appender } => {
+                return self.set_appender(waiter, *inode, *is_appender).map(|()| Reply::Done);
             }
-            &Operation::SetWriter { inode, is_writer, report, appends } => {
-                self.record_interest(client, inode, (is_writer, appends), report);
-                return self.enforce_interest(client, inode).map(|()| Reply::Done);
+            &Operation::SetWriter { inode, is_writer, report } => {
+                return self.set_writer(client, inode, is_writer, report).map(|()| Reply::Done);
             }
             &Operation::CheckReadersWait { inode, has_dropped_pages } => {
                 return Ok(self.check_readers_wait(client, inode, has_dropped_pages));
@@ -450,7 +389,7 @@ impl Volume {
             Operation::Remove { parent, name, directory, requester: by, .. } => {
                 self.remove(client, (*parent, name), *directory, by).map(done)
             }
-            Operation::Rename { parent, name, new_parent, new_name, mode: how, requester: by, .. } => {
+            Operation::Rename { parent, name, new_parent, new_name, mode: how, requester: by } => {
                 self.rename(waiter, (*parent, name), (*new_parent, new_name), *how, by).map(done)
             }
             Operation::Graft { parent, name, volume } => self.graft(*parent, name, *volume).map(done),
@@ -463,18 +402,12 @@ impl Volume {
             Operation::DeleteSnapshot { directory, name, requester: by } => {
                 self.delete_snapshot(*directory, name, by).map(done)
             }
-            Operation::SetAttributes { inode, changes, .. } => {
-                self.set_attributes(*inode, *changes).map(done)
-            }
+            Operation::SetAttributes { inode, changes } => self.set_attributes(*inode, *changes).map(done),
             Operation::SetXattr { inode, name, value, mode: how } => {
                 self.set_xattr(*inode, name, Some(value), *how).map(done)
             }
             Operation::RemoveXattr { inode, name } => self.remove_xattr(*inode, name).map(done),
-            &Operation::Propose { inode, proposal, changes: Some(changes) } => self
-                .propose_with_attributes(client, inode, proposal, changes)
-                .map(done)
-                .map_err(AttemptError::Fail),
-            Operation::Propose { inode, proposal, .. } => {
+            Operation::Propose { inode, proposal } => {
                 self.propose(client, *inode, *proposal).map(done).map_err(AttemptError::Fail)
             }
             Operation::Commit(commit) => self.commit(client, commit).map(done).map_err(AttemptError::Fail),
@@ -499,12 +432,6 @@ impl Volume {
             Operation::Deallocate { inode, bytes } => self.deallocate(*inode, bytes).map(done),
             Operation::Lock { inode, lock, wait, .. } => self.lock(waiter, *inode, *lock, *wait).map(done),
         }?;
-        if let Operation::Create { parent, .. }
-        | Operation::Remove { parent, .. }
-        | Operation::Rename { new_parent: parent, .. } = waiter.operation
-        {
-            self.contention.record_change(parent, client);
-        }
         // A reservation inside the file changes nothing, and is worth no commit.
         if outcome != (Outcome::Reserved { extends: false }) {
             self.record_outcome(client, waiter.sequence, outcome);
@@ -535,7 +462,7 @@ impl Volume {
                     self.add_owner_grant(waiter.client, &mut info);
                 }
                 Ok(if new.renew_parent {
-                    self.with_parent(waiter.context(), (*parent, name), Some(info))
+                    self.with_parent(waiter.context(), (*parent, name), info)
                 } else {
                     reply(info)
                 })
@@ -546,24 +473,11 @@ impl Volume {
             (Operation::Remove { parent, renew_parent: true, .. }, _) => {
                 Ok(self.acquire(waiter.context(), *parent, Want::Name).map_or(Reply::Done, reply))
             }
-            (&Operation::SetAttributes { inode, changes, .. }, _) if changes.then_own => {
+            (&Operation::SetAttributes { inode, changes }, _) if changes.then_own => {
                 self.own_after_truncate(waiter, inode).map(reply)
             }
-            (&Operation::SetAttributes { inode, changes, ref entry }, _) => {
-                // An exact size would take a recall from an owner that has made a proposal.
-                let want = if changes.is_from_owner { Want::Name } else { Want::Status };
-                let info = self.acquire(waiter.context(), inode, want)?;
-                Ok(if entry.is_some() && self.tree.check_names(inode, entry.as_slice()).is_ok() {
-                    Reply::Found(Box::new(Found { info, following: Vec::new(), next: 0, scan_cursor: None }))
-                } else {
-                    reply(info)
-                })
-            }
-            (&Operation::Propose { inode, changes: Some(_), .. }, _) => {
-                self.acquire(waiter.context(), inode, Want::Name).map(reply)
-            }
-            (Operation::Rename { new_parent, new_name, renew_parent: true, .. }, _) => {
-                Ok(self.with_parent(waiter.context(), (*new_parent, new_name), None))
+            (Operation::SetAttributes { inode, .. }, _) => {
+                self.acquire(waiter.context(), *inode, Want::Status).map(reply)
             }
             (Operation::Reserve { inode, epoch, bytes }, Outcome::Reserved { extends }) => {
                 // A writer that was fenced since must not learn of chunks on chains that have no fence.

@@ -17,8 +17,6 @@ pub const WITHHOLD_TIME: Duration = Duration::from_secs(1);
 const MIN_DIRECTORY_WITHHOLD_TIME: Duration = Duration::from_millis(50);
 /// Longer than a healthy client takes to answer a recall.
 const LONG_WAIT: Duration = Duration::from_millis(250);
-/// After so many changes in a row, a client is taken to have a directory to itself.
-const MIN_LONE_CHANGES: u8 = 4;
 
 /// An inode's recent history.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,13 +29,13 @@ struct History {
     conflicts: u8,
     conflicts_until: Moment,
     last_user: Option<ClientId>,
-    /// The client that made a directory's latest changes, and how many.
-    changer: Option<(ClientId, u8)>,
+    /// Until then a slice is being written beside another host that has the file open for writing.
+    slice_until: Moment,
 }
 
 impl History {
     fn is_recent(&self, now: Moment) -> bool {
-        now < self.no_names_until.max(self.conflicts_until) || self.was_lately_busy(now)
+        now < self.no_names_until.max(self.conflicts_until).max(self.slice_until) || self.was_lately_busy(now)
     }
 
     fn was_lately_busy(&self, now: Moment) -> bool {
@@ -96,18 +94,6 @@ impl Contention {
         history.no_cache_until = now + (now - since).clamp(MIN_DIRECTORY_WITHHOLD_TIME, WITHHOLD_TIME);
     }
 
-    pub fn record_change(&mut self, directory: InodeId, client: ClientId) {
-        if let Some(History { changer, .. }) = self.inodes.get_mut(&directory) {
-            let earlier = changer.filter(|&(last, _)| last == client).map_or(0, |(_, count)| count);
-            *changer = Some((client, MIN_LONE_CHANGES.min(earlier + 1)));
-        }
-    }
-
-    /// Such a client returns the directory's lease with each change, so it may have the lease while others may not.
-    pub fn changes_alone(&self, directory: InodeId, client: ClientId) -> bool {
-        self.inodes.get(&directory).is_some_and(|it| it.changer == Some((client, MIN_LONE_CHANGES)))
-    }
-
     /// A shared file counts as contended for as long as different clients keep using it.
     pub fn record_shared_use(&mut self, inode: InodeId, client: ClientId, now: Moment) {
         let history = self.inodes.entry(inode).or_default();
@@ -122,6 +108,15 @@ impl Contention {
 
     pub fn record_conflict(&mut self, inode: InodeId, now: Moment) {
         self.inodes.entry(inode).or_default().conflict(now);
+    }
+
+    pub fn record_slice(&mut self, inode: InodeId, now: Moment) {
+        self.inodes.entry(inode).or_default().slice_until = now + CONFLICT_WINDOW;
+    }
+
+    /// Whether the file's only active writer still needs its shared lease, since it could not buffer as the owner.
+    pub fn has_recent_slice(&self, inode: InodeId, now: Moment) -> bool {
+        self.inodes.get(&inode).is_some_and(|history| now < history.slice_until)
     }
 
     pub fn may_grant_names(&self, inode: InodeId, now: Moment) -> bool {

@@ -77,10 +77,6 @@ impl DirectRecords {
         self.bytes
     }
 
-    pub(super) fn has_any_of(&self, client: ClientId) -> bool {
-        self.records.range((client, 0)..=(client, u64::MAX)).next().is_some()
-    }
-
     pub(super) fn planned(&self) -> &Layout {
         &self.planned
     }

@@ -159,14 +159,13 @@ impl Volume {
         // A rollback treats all chunks of a generation alike, and a writer may have unpublished chunks on any chain.
         let runs = tree.layouts_using(inode).flat_map(|layout| layout.runs());
         let published = runs.flat_map(|run| run.chains().map(|chain| (chain, run.generation, u64::MAX)));
-        // A job that is creating chunks binds them even if its writers have left.
-        let open = tree.write_epochs.get(&inode).filter(|_| {
-            tree.is_being_written(inode) || tree.proposals.contains_key(&inode) || self.jobs.is_busy(inode)
-        });
-        let unpublished = (open.map(|it| it.epoch.0).into_iter().chain(self.jobs.generation_of_copy(inode)))
-            .flat_map(|generation| {
-                tree.doubts.chains.keys().map(move |&chain| (chain, generation, u64::MAX))
-            });
+        let open = tree
+            .write_epochs
+            .get(&inode)
+            .filter(|_| tree.is_being_written(inode) || tree.proposals.contains_key(&inode));
+        let unpublished = open
+            .into_iter()
+            .flat_map(|it| tree.doubts.chains.keys().map(|&chain| (chain, it.epoch.0, u64::MAX)));
         let changed = history.into_iter().flat_map(|it| &it.changed_since_backup).flat_map(|&(_, index)| {
             let places = tree.layouts_using(inode).filter_map(move |layout| layout.place(index));
             places.map(move |place| (place.chain, place.generation, index))
@@ -191,7 +190,6 @@ impl Volume {
     fn recall_older_caches(&mut self, creator: InodeId) {
         let noticed = self.tree.doubts.last_noticed();
         for file in Vec::from_iter(self.tree.files_using(creator).map(|(file, _)| file)) {
-            self.uncover_and_recall(file, Some(Right::Cached));
             for client in Vec::from_iter(self.leases.holders_of(file, Right::Cached)) {
                 if self.leases.get(file, client).is_some_and(|hold| hold.mode_granted.0 < noticed.0) {
                     self.send_recall(file, client, false, true);

@@ -76,8 +76,6 @@ impl Volume {
     }
 
     fn open_to_write(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
-        // No write may follow, and readers give back only the holds that they hear of.
-        self.uncover_and_recall(inode, Some(Right::Names));
         if self.executions.contains_key(&inode) {
             // Those that no longer execute the file are removed as they answer, and the last takes the entry with it.
             self.await_round(waiter, inode, Purpose::Execute)?;
@@ -94,11 +92,10 @@ impl Volume {
     pub(super) fn check_not_executed(&mut self, waiter: &Waiter) -> Attempt {
         use Want::*;
         let inode = match waiter.operation {
-            Operation::SetAttributes { inode, changes, .. } if changes.size.is_some() => inode,
+            Operation::SetAttributes { inode, changes } if changes.size.is_some() => inode,
             Operation::Acquire { inode, want: Write | WriteSlice | Own | WriteBack | Map, .. }
             | Operation::Append { inode, .. }
             | Operation::OrderAppend { inode, .. }
-            | Operation::OrderWrite { inode, .. }
             | Operation::OrderDirectAppend { inode, .. } => inode,
             _ => return Ok(()),
         };

@@ -106,19 +106,12 @@ impl Volume {
         page
     }
 
-    /// The numbers of the oldest and the newest garbage record.
-    pub fn garbage_numbers(&self) -> Option<(u64, u64)> {
-        self.tree.garbage.keys().next().copied().zip(self.tree.garbage.keys().next_back().copied())
-    }
-
     /// Removes chunks that have been deleted from the garbage records. `deleted` must be sorted.
     pub fn collected(&mut self, deleted: &[(u64, ChainId, ChunkId)]) {
         for deleted in deleted.chunk_by(|one, next| one.0 == next.0) {
             let number = deleted[0].0;
             let Some(mut garbage) = self.tree.garbage.get(&number).cloned() else { continue };
-            for run in deleted.chunk_by(|one, next| one.2.index + 1 == next.2.index) {
-                garbage.chunks.unbind(run[0].2.index..run[0].2.index + run.len() as u64);
-            }
+            deleted.iter().for_each(|(_, _, chunk)| garbage.chunks.unbind(chunk.index..chunk.index + 1));
             self.change(Change::Garbage { number, garbage: (!garbage.chunks.is_empty()).then_some(garbage) });
         }
     }
@@ -131,9 +124,6 @@ impl Volume {
     /// Whether a chunk that was found on a chain may be deleted, once a [`Self::barrier`] has passed.
     pub fn is_garbage(&self, chain: ChainId, chunk: ChunkId) -> bool {
         let ChunkId { inode, generation, index } = chunk;
-        if inode == self.settings.volume.log_inode() {
-            return chunk.is_fence() || self.is_unused_pack_copy(generation);
-        }
         // Higher inodes may be a later leader's. Lower inodes are from before an unfinished restore, and the
         // operator may still want their chunks.
         let known =

@@ -63,13 +63,12 @@ impl Volume {
             self.decide_proposal(inode)?;
         }
         if want == Want::Status {
-            self.await_failed_extension(inode)?;
             self.recall_ranges_past_end(inode)?;
             self.touch_if_leased(inode, |volume, holder| !volume.tree.is_expired(holder));
         }
         let status = if want == Want::Status { self.owners_status(context, inode)? } else { None };
         let mode = match want {
-            Want::Name | Want::Status => self.free_mode(client, inode, context.reads_only),
+            Want::Name | Want::Status => self.free_mode(client, inode),
             Want::Read | Want::Cache | Want::Map | Want::WriteBack
                 if self.is_kept_by_truncate(inode, client) =>
             {
@@ -181,9 +180,10 @@ impl Volume {
                 let alone = readers.is_none()
                     && second.is_none()
                     && self.run_count(inode) <= MAX_OWNED_RUNS
+                    && !self.contention.has_recent_slice(inode, self.now.moment)
                     && first.is_some_and(|writer| {
                         !self.backlogs.has_records_of_others(inode, writer)
-                            && self.expected_policy(inode, writer).may_buffer
+                            && !self.has_other_appender(inode, writer)
                     });
                 let writers_left = readers.is_some() && first.is_none() && !written;
                 if alone || writers_left {
@@ -257,7 +257,7 @@ impl Volume {
     }
 
     /// Returns `Cached` if it can be granted without a recall or a wait, and is unlikely to be recalled soon.
-    pub(super) fn free_mode(&self, client: ClientId, inode: InodeId, reads_only: bool) -> Option<LeaseMode> {
+    fn free_mode(&self, client: ClientId, inode: InodeId) -> Option<LeaseMode> {
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         let free = matches!(hold.mode, LeaseMode::None | LeaseMode::Cached)
             && !hold.mode_recalled
@@ -269,10 +269,7 @@ impl Volume {
             && !self.backlogs.is_pending(inode)
             && self.tree.taint(inode) < Taint::Suspect
             && !self.contention.is_contended(inode, self.now.moment)
-            && !self.is_growing(inode, client)
-            && (self.may_cache(inode)
-                || self.contention.changes_alone(inode, client)
-                    && (!reads_only || self.journal.durable_record(inode).is_none()))
+            && self.may_cache(inode)
             && self.tree.inodes[&inode].layout.runs().len() <= MAX_UNASKED_RUNS;
         free.then_some(LeaseMode::Cached)
     }
@@ -333,7 +330,6 @@ impl Volume {
         let shared = self.tree.is_being_written(inode)
             || self.jobs.is_busy(inode)
             || self.backlogs.is_pending(inode)
-            || self.is_growing(inode, client)
             || self.contention.is_contended(inode, self.now.moment);
         Ok(if shared { LeaseMode::SharedRead } else { LeaseMode::Cached })
     }
@@ -365,15 +361,19 @@ impl Volume {
         let has_other_writers = self.leases.holders_of(inode, Right::SharedWrite).next().is_some();
         // Ownership would have to wait until the others' appends are written, which is slow on a full link.
         let has_other_writers = has_other_writers || self.backlogs.has_records_of_others(inode, client);
-        let is_for_sharing = (want == Want::Write && self.meet_readers(inode, client))
-            || has_other_writers
-            || !self.expected_policy(inode, client).may_buffer
+        let is_slice_among_writers = want == Want::WriteSlice && self.has_other_writer(inode, client);
+        let is_for_sharing = has_other_writers
+            || self.has_other_appender(inode, client)
+            || is_slice_among_writers
             || self.contention.is_contended(inode, self.now.moment)
             || self.run_count(inode) > MAX_OWNED_RUNS;
         let keeps_dirty_tail = self.may_keep_dirty_tail(inode);
         if matches!(want, Want::Write | Want::WriteSlice) && is_for_sharing && !keeps_dirty_tail {
             let epoch = self.share(inode)?;
             self.add_writer(inode, client);
+            if is_slice_among_writers {
+                self.contention.record_slice(inode, self.now.moment);
+            }
             return Ok(LeaseMode::SharedWrite(epoch));
         }
         self.quiesce(inode, Some(client))?;
@@ -399,18 +399,6 @@ impl Volume {
         let names = self.hold(client, inode, serial, mode);
         let quota_grant =
             if let Some(LeaseMode::Owned(_)) = mode { self.first_quota_grant(inode) } else { 0 };
-        InodeInfo { quota_grant, ..self.describe(client, inode, serial, names, mode) }
-    }
-
-    /// The information that grants these leases. The caller records them.
-    pub(super) fn describe(
-        &self,
-        client: ClientId,
-        inode: InodeId,
-        serial: Serial,
-        names: bool,
-        mode: Option<LeaseMode>,
-    ) -> InodeInfo {
         let stored = &self.tree.inodes[&inode];
         InodeInfo {
             inode,
@@ -419,7 +407,7 @@ impl Volume {
             target: stored.record.target(),
             names,
             grant: mode.map(|mode| (mode, self.layout_to_send(inode, &stored.layout))),
-            quota_grant: 0,
+            quota_grant,
             is_immutable: false,
             frozen_below: mode
                 .and_then(LeaseMode::epoch)
@@ -435,9 +423,6 @@ impl Volume {
             has_dirty_tail: stored.record.is_restored(),
             has_passed_no_stores: false,
             is_executed: self.is_executed(inode),
-            is_growing: self.is_growing(inode, client),
-            steady_ms: 0,
-            is_covered: self.tree_leases.covers(inode, client),
         }
     }
 

@@ -1,14 +1,12 @@
 //! The table of holds. Most inodes have one holder, and a few have thousands.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use catena_os::collections::HashMap;
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::Serial;
 
 use super::leases::{Hold, Report, Right};
-use super::read_claims::{ClaimLists, ReadClaim};
 use crate::tree::{FIRST_CLIENT, LAST_CLIENT};
 
 /// The rights that a hold carries.
@@ -19,8 +17,6 @@ pub type Rights = [Option<Right>; 5];
 pub struct Leases {
     /// Never iterated, so that the volume's behaviour does not depend on the hash.
     inodes: HashMap<InodeId, Holders>,
-    /// Only for inodes that are not in `inodes`.
-    claims: ClaimLists,
     count: usize,
     /// Present only while the calls that waited for it are attempted.
     pub report: Option<Report>,
@@ -29,34 +25,14 @@ pub struct Leases {
 }
 
 #[derive(Debug)]
-pub enum Holders {
+enum Holders {
     One(ClientId, Hold),
     /// Never empty.
     Many(HolderSet),
 }
 
-impl Holders {
-    pub fn of(claims: &[ReadClaim]) -> Self {
-        if let [only] = claims {
-            return Self::One(only.client, only.hold());
-        }
-        let holds = BTreeMap::from_iter(claims.iter().map(|claim| (claim.client, claim.hold())));
-        let rights = holds
-            .iter()
-            .flat_map(|(&client, hold)| hold.rights().into_iter().flatten().map(move |it| (it, client)));
-        Self::Many(HolderSet { rights: rights.collect(), holds })
-    }
-
-    fn split(&self) -> (Option<(ClientId, &Hold)>, Option<&HolderSet>) {
-        match self {
-            Self::One(client, hold) => (Some((*client, hold)), None),
-            Self::Many(set) => (None, Some(set)),
-        }
-    }
-}
-
 #[derive(Debug, Default)]
-pub struct HolderSet {
+struct HolderSet {
     holds: BTreeMap<ClientId, Hold>,
     /// Finds the few holders of one right.
     rights: BTreeSet<(Right, ClientId)>,
@@ -79,27 +55,10 @@ impl HolderSet {
 
 impl Leases {
     pub fn get(&self, inode: InodeId, client: ClientId) -> Option<&Hold> {
-        match self.split(inode) {
-            (Some((holder, hold)), _) => (holder == client).then_some(hold),
-            (None, set) => set?.holds.get(&client),
+        match self.inodes.get(&inode)? {
+            Holders::One(holder, hold) => (*holder == client).then_some(hold),
+            Holders::Many(set) => set.holds.get(&client),
         }
-    }
-
-    /// For a client that has no hold on the inode.
-    pub fn add_claim(&mut self, inode: InodeId, claim: ReadClaim) {
-        self.inodes.extend(self.claims.take_looked_at_beside(inode));
-        if self.inodes.contains_key(&inode) {
-            self.edit(inode, claim.client, |hold| *hold = claim.hold());
-        } else {
-            self.claims.push(inode, claim);
-            self.count += 1;
-        }
-    }
-
-    /// How many claims on the inode have yet to become holds.
-    #[cfg(test)]
-    pub fn unsettled_claims(&self, inode: InodeId) -> usize {
-        self.claims.count_unseen(inode)
     }
 
     pub fn hold_count(&self) -> usize {
@@ -132,7 +91,6 @@ impl Leases {
         client: ClientId,
         edit: impl FnOnce(&mut Hold),
     ) -> (Option<Rights>, Rights) {
-        self.settle(inode);
         let before = self.get(inode, client).map(Hold::rights);
         self.count += usize::from(before.is_none());
         let holders = self.inodes.entry(inode).or_insert_with(|| Holders::One(client, Hold::default()));
@@ -155,7 +113,6 @@ impl Leases {
 
     /// For a hold that exists, and has no rights left.
     pub fn remove(&mut self, inode: InodeId, client: ClientId) {
-        self.settle(inode);
         let Entry::Occupied(mut entry) = self.inodes.entry(inode) else {
             panic!("inode {inode} is not held")
         };
@@ -167,13 +124,10 @@ impl Leases {
     }
 
     fn split(&self, inode: InodeId) -> (Option<(ClientId, &Hold)>, Option<&HolderSet>) {
-        self.inodes.get(&inode).or_else(|| self.claims.look_at(inode)).map_or((None, None), Holders::split)
-    }
-
-    /// Replaces the inode's claims with their holds.
-    fn settle(&mut self, inode: InodeId) {
-        if self.claims.look_at(inode).is_some() {
-            self.inodes.extend(self.claims.take_looked_at_beside(inode));
+        match self.inodes.get(&inode) {
+            Some(Holders::One(client, hold)) => (Some((*client, hold)), None),
+            Some(Holders::Many(set)) => (None, Some(set)),
+            None => (None, None),
         }
     }
 }

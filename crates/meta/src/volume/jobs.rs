@@ -2,11 +2,6 @@
 //!
 //! A file has one job at a time, and all the calls that arrive meanwhile share the next. A job starts only
 //! once its write epoch is durable, so a later leader knows that writes may still be in flight.
-//!
-//! A repair does not wait for a chain that lacks copies, if another chain takes writes:
-//! - A last chunk that cannot be trimmed there is copied to another chain, as a frozen one is.
-//! - A fence on one copy can be lost with its drive. So the next writer gets the file with all its chunks frozen, and writes
-//!   only to chunks that no earlier writer knows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -32,22 +27,7 @@ pub struct Job {
     pub blocks_readers: bool,
     /// The file's chunks must hold every byte below this.
     pub dense_size: u64,
-    /// A repair's result names the trimmed chunk only if that has all the bytes that it may keep.
-    pub checks_length: bool,
-    pub if_short: IfShort,
     pub work: Work,
-}
-
-/// What a [`Job`] does about a chain that lacks copies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum IfShort {
-    Wait,
-    /// Ends at once if another chain takes writes, so that the chunk can move there.
-    Leave,
-    /// Fences the one copy if another chain takes writes, so that a writer can go on there.
-    Fence,
-    /// Fences the one copy, and reads whether a proposal's bytes are there.
-    FenceAndFind,
 }
 
 /// What a [`Job`] does on the chains.
@@ -59,8 +39,8 @@ pub enum Work {
     /// Fences the chains, then truncates the chunk that `trim` gives by index, place and new length. The
     /// result names that chunk unless it is absent.
     Repair { fence: Vec<ChainId>, trim: Option<(u64, Place, u32)> },
-    /// Copies the first `length` bytes of a chunk to a new chunk, with the epoch as its generation. The result
-    /// names the new chunk. If the old chunk is lost the new one is not created, so it reads as lost too.
+    /// Copies the first `length` bytes of a frozen chunk to a new chunk, with the epoch as its generation. The result
+    /// names the new chunk. If the frozen chunk is lost the new one is not created, so it reads as lost too.
     Copy { chain: ChainId, chunk: ChunkId, length: u32 },
 }
 
@@ -73,13 +53,9 @@ pub enum JobError {
     Unfenced(BTreeSet<ChainId>),
     /// A repair that blocks readers has fenced all its chains, and then stalled or failed in its trim.
     Untrimmed,
-    /// A repair has fenced all its chains, but some perhaps on one copy. That is enough for readers. Such a fence can be
-    /// lost with its drive, so the next writer needs another, or must not patch any chunk.
+    /// A repair that blocks readers has fenced all its chains, but some perhaps on one copy. That is enough for readers.
+    /// Such a fence can be lost with its drive, so the next writer waits for another.
     FencedOneCopy,
-    /// The same, and the repair has found the proposal's bytes.
-    FoundOnOneCopy,
-    /// The last chunk cannot be trimmed, because its chain lacks copies. It should be copied to another.
-    ShortChain,
     /// A frozen chunk cannot be copied because a block is lost, but it has no bytes to trim. So the file can have an
     /// owner, who may replace that block.
     LostBlock,
@@ -116,8 +92,6 @@ pub struct Jobs {
     failure: Option<(InodeId, JobError)>,
     /// The chains that a suspect file's last repair could not fence. Its chunks on other chains can be read.
     pub unfenced: BTreeMap<InodeId, BTreeSet<ChainId>>,
-    /// The files whose last repair ended as [`JobError::ShortChain`].
-    must_move: BTreeSet<InodeId>,
 }
 
 impl Jobs {
@@ -170,12 +144,11 @@ impl Volume {
         match (running, &result) {
             (Running::Write { appends, .. }, _) => self.finish_write(inode, appends, result.clone()),
             (Running::Repair, Ok(found)) => {
-                let may_have_part = found.is_empty() && self.proposes_extension(inode);
                 self.finish_proposal(inode, !found.is_empty());
                 self.set_needs_fence(inode, false);
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
                 // The repair only fenced, which is enough for readers. The next writer waits for the copy.
-                if self.tree.frozen_boundary(inode).is_some() || may_have_part {
+                if self.tree.frozen_boundary(inode).is_some() {
                     self.add_taint(inode, Taint::DirtyTail);
                 }
             }
@@ -184,27 +157,10 @@ impl Volume {
                 self.set_needs_fence(inode, true);
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
             }
-            (Running::Repair, Err(JobError::FencedOneCopy)) if self.tree.taint(inode) < Taint::Suspect => {
-                // The fence may be lost, and a writer is waiting. The file keeps its dirty tail, so its last chunk is copied next.
-                self.freeze(inode);
-                self.set_needs_fence(inode, false);
-            }
-            (
-                Running::Repair,
-                Err(error @ (JobError::Untrimmed | JobError::FencedOneCopy | JobError::FoundOnOneCopy)),
-            ) => {
-                // No trim has recorded that the appends never came, so a restore would take later ones for them.
-                if *error == JobError::FencedOneCopy && self.proposes_extension(inode) {
-                    self.freeze(inode);
-                }
-                self.finish_proposal(inode, *error == JobError::FoundOnOneCopy);
-                self.set_needs_fence(inode, *error != JobError::Untrimmed);
+            (Running::Repair, Err(error @ (JobError::Untrimmed | JobError::FencedOneCopy))) => {
+                self.set_needs_fence(inode, *error == JobError::FencedOneCopy);
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
                 self.add_taint(inode, Taint::DirtyTail);
-            }
-            (Running::Repair, Err(JobError::ShortChain)) => {
-                self.jobs.must_move.insert(inode);
-                self.jobs.must_move.retain(|&file| self.tree.taint(file) == Taint::DirtyTail);
             }
             (Running::Repair, Err(JobError::Unfenced(chains))) => {
                 self.jobs.unfenced.insert(inode, chains.clone());
@@ -224,14 +180,6 @@ impl Volume {
         self.end_write_epoch_if_over(inode);
         self.waiters.wake(inode);
         self.run();
-    }
-
-    /// Keeps all later writers from patching the chunks of a file that has no writer.
-    fn freeze(&mut self, inode: InodeId) {
-        if !Bug::LoneFenceTrusted.is_on() {
-            let below = Some(self.next_epoch().0);
-            self.change(Change::FrozenBelow { inode, below });
-        }
     }
 
     /// Adds the holes at `indexes` to the file's next job, and returns the reason for the call to park or
@@ -312,14 +260,10 @@ impl Volume {
         self.truncate(inode, size);
         let frozen = self.tree.frozen_boundary(inode);
         let fences_all = needs_fence || self.tree.taint(inode) == Taint::Suspect;
-        let must_move = self.jobs.must_move.remove(&inode);
-        let to_copy = if must_move { self.tree.boundary(inode, size) } else { frozen };
-        if let Some(boundary) = to_copy.filter(|_| !fences_all) {
+        if let Some(boundary) = frozen.filter(|_| !fences_all) {
             return self.start_copy(inode, boundary);
         }
-        let (proposal, is_extension) = (self.tree.proposals.get(&inode), self.proposes_extension(inode));
-        let size = proposal.map_or(size, |proposal| proposal.size);
-        let proposal = proposal.filter(|_| !is_extension);
+        let proposal = self.tree.proposals.get(&inode);
         let trim = match proposal {
             Some(proposal) => Some((0, proposal.place(), proposal.size as u32)),
             None => self
@@ -351,8 +295,8 @@ impl Volume {
         }
     }
 
-    /// Trims the file's last chunk by copying the bytes that it keeps. That needs no fence: the file is not suspect, so no
-    /// late write can change those bytes, and no earlier writer knows of the copy.
+    /// Trims the file's last chunk, which is frozen, by copying the bytes that it keeps. That needs no fence: nobody
+    /// has been allowed to patch the frozen chunk, and no earlier writer knows of the copy.
     fn start_copy(&mut self, inode: InodeId, (index, place): (u64, Place)) {
         let (epoch, chunk) = (self.next_epoch(), self.tree.origins(inode).chunk(inode, place, index));
         let length = (self.tree.inodes[&inode].record.size % u64::from(CHUNK_BYTES)) as u32;
@@ -361,26 +305,12 @@ impl Volume {
     }
 
     fn start(&mut self, inode: InodeId, epoch: Epoch, work: Work, running: Running) {
-        self.keep_settled(inode);
         // Only its trim shows whether a proposal's chunk exists.
         let blocks_readers =
             self.tree.taint(inode) == Taint::Suspect && !self.tree.proposals.contains_key(&inode);
         let (frozen_below, dense_size) =
             (self.tree.frozen_below(inode), self.tree.inodes[&inode].dense_size());
-        let checks_length = self.proposes_extension(inode) && !Bug::ShortExtensionAccepted.is_on();
-        // Without a dense size, the chunk records the trim as a cut even if it is shorter already. The restore of a backup
-        // that has the proposal then does not take later appends for the proposed ones.
-        let dense_size = if checks_length && !Bug::FailedProposalUnrecorded.is_on() { 0 } else { dense_size };
-        let fences_all =
-            self.tree.taint(inode) == Taint::Suspect || self.tree.inodes[&inode].record.is_restored();
-        let if_short = match running {
-            Running::Repair if self.tree.proposals.contains_key(&inode) => IfShort::FenceAndFind,
-            _ if !self.tree.format_level.allows(Feature::MovedChunks) => IfShort::Wait,
-            Running::Repair if fences_all => IfShort::Fence,
-            _ => IfShort::Leave,
-        };
-        let job =
-            Job { inode, epoch, frozen_below, blocks_readers, dense_size, checks_length, if_short, work };
+        let job = Job { inode, epoch, frozen_below, blocks_readers, dense_size, work };
         // A write may overlap the commit of the one before it: if that is lost, both lie past the size. A
         // trim destroys bytes, so the size that it trims to must be durable.
         let gate = match running {
@@ -416,7 +346,6 @@ impl Volume {
 fn reported(error: &JobError) -> Option<Error> {
     match error {
         JobError::Stalled | JobError::Unfenced(_) | JobError::Untrimmed | JobError::FencedOneCopy => None,
-        JobError::FoundOnOneCopy | JobError::ShortChain => None,
         JobError::NoSpace => Some(Error::NoSpace),
         JobError::Damaged | JobError::LostBlock | JobError::Untrimmable => Some(Error::Damaged),
     }

@@ -26,8 +26,6 @@ struct PendingGroup {
     /// The [`digest`] of each name that was removed.
     removed: BTreeSet<u64>,
     held: Vec<Output>,
-    /// The size of the changes whose calls were answered without waiting for them.
-    deferrable_bytes: usize,
 }
 
 /// The changes that are not durable yet, and the outputs that wait for them.
@@ -67,15 +65,6 @@ impl Journal {
 
     pub fn open_bytes(&self) -> usize {
         self.group.bytes()
-    }
-
-    /// For the changes that were recorded since [`Self::open_bytes`] was `before`.
-    pub fn mark_deferrable(&mut self, before: usize) {
-        self.open.deferrable_bytes += self.open_bytes() - before;
-    }
-
-    pub fn is_deferrable(&self) -> bool {
-        !self.group.is_empty() && self.open.deferrable_bytes == self.open_bytes() && self.open.held.is_empty()
     }
 
     /// Passes once every change so far is durable.

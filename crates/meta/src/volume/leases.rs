@@ -2,15 +2,17 @@
 //!
 //! Write modes mirror the tree's durable `writers`; all else here is rebuilt from claims after a failover.
 
-pub use catena_types::lease_times::DIRECTORY_LEASE_WAIT;
-use catena_types::sabotage::Bug;
 use catena_types::{ClientId, Epoch, InodeId, Moment};
-use catena_wire::meta::{LeaseMode, Notice, Recall, Release, Serial, Timestamp};
+use catena_wire::meta::{DIRECTORY_LEASE, LeaseMode, Notice, Recall, Release, Serial, Timestamp};
 
 use super::access::is_guest;
 use super::holders::Rights;
 use super::journal::Gate;
 use super::{Attempt, AttemptError, Volume};
+
+/// Allows for a client whose clock runs slower than ours.
+pub const DIRECTORY_LEASE_WAIT: std::time::Duration =
+    std::time::Duration::from_millis(DIRECTORY_LEASE.as_millis() as u64 * 21 / 20);
 
 /// One kind of lease, without its epoch. Conflicts and recalls are expressed in these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,13 +145,12 @@ impl Volume {
     }
 
     pub(super) fn release(&mut self, client: ClientId, release: Release) {
-        let Release { inode, serial, names, mode, forget, abandon, follows, writer_report, appends } =
-            release;
+        let Release { inode, serial, names, mode, forget, abandon, follows, writer_report } = release;
         let Some(&hold) = self.leases.get(inode, client) else { return };
         if follows {
             self.add_follower(inode, client);
         }
-        self.record_interest(client, inode, (true, appends), writer_report);
+        self.record_writer(client, inode, true, writer_report);
         if (names || forget) && hold.names.granted <= serial {
             self.edit_hold(inode, client, |hold| hold.names = Names::default());
         }
@@ -201,11 +202,6 @@ impl Volume {
         rights: &[Right],
         may_keep: impl Fn(Right, ClientId) -> bool,
     ) -> Attempt {
-        if rights.contains(&Right::Cached)
-            || rights.contains(&Right::Names) && !Bug::CoveredNamesUnrecalled.is_on()
-        {
-            self.uncover(inode);
-        }
         let (mut clear, is_for_readers) = (true, !rights.contains(&Right::Cached));
         for &right in rights {
             let mut right_clear = !self.may_be_unreclaimed(inode, right);
@@ -243,14 +239,6 @@ impl Volume {
         self.notify_of_recall(inode, client, names, mode, false);
     }
 
-    /// Recalls a names lease. The caller must flush the client's poll.
-    pub(super) fn queue_recall_before_removal(&mut self, inode: InodeId, client: ClientId) {
-        if let Some((gate, recall)) = self.begin_recall(inode, client, true, false, false) {
-            let recall = Recall { expects_removal: true, ..recall };
-            self.session(client).notices.push_back((gate, Notice::Recall(recall)));
-        }
-    }
-
     fn notify_of_recall(
         &mut self,
         inode: InodeId,
@@ -259,24 +247,10 @@ impl Volume {
         mode: bool,
         may_stay_cached: bool,
     ) {
-        if let Some((gate, recall)) = self.begin_recall(inode, client, names, mode, may_stay_cached) {
-            self.notify(client, gate, Notice::Recall(recall));
-        }
-    }
-
-    /// Returns the notice to send, unless those leases have been recalled already.
-    fn begin_recall(
-        &mut self,
-        inode: InodeId,
-        client: ClientId,
-        names: bool,
-        mode: bool,
-        may_stay_cached: bool,
-    ) -> Option<(Gate, Recall)> {
         let hold = *self.leases.get(inode, client).expect("only holders are recalled");
         let (names, mode) = (names && !hold.names.recalled, mode && !hold.mode_recalled);
         if !names && !mode {
-            return None;
+            return;
         }
         self.edit_hold(inode, client, |hold| {
             hold.names.recalled |= names;
@@ -293,10 +267,8 @@ impl Volume {
         let owned = mode && matches!(hold.mode, LeaseMode::Owned(_));
         let gate = if owned { self.journal.gate_of_inode(inode) } else { Gate::default() };
         let serial = self.next_serial();
-        Some((
-            gate,
-            Recall { inode, serial, names, mode, unlinked: false, may_stay_cached, expects_removal: false },
-        ))
+        let recall = Recall { inode, serial, names, mode, unlinked: false, may_stay_cached };
+        self.notify(client, gate, Notice::Recall(recall));
     }
 
     pub(super) fn tell_unlinked(&mut self, inode: InodeId, client: ClientId) {
@@ -307,7 +279,6 @@ impl Volume {
             mode: false,
             unlinked: true,
             may_stay_cached: false,
-            expects_removal: false,
         };
         self.notify(client, Gate::default(), Notice::Recall(recall));
     }

@@ -22,52 +22,38 @@
 //! |---|---|---|
 //! | The life of a call | `calls`, `waiters`, `journal` | `Waiters`, `Journal` |
 //! | Clients | `sessions`, `takeovers`, `capacity`, `access` | `Sessions` |
-//! | Leases | `grants`, `leases`, `holders`, `contention`, `followers`, `growth` | `Leases`, `Contention`, `Followers` |
-//! | Whole directories | `tree_leases`, `listings` | `TreeLeases`, `KeptPages` |
+//! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
-//! | Names and attributes | `namespace`, `emptying`, `attributes`, `locks` | `Emptying` |
-//! | Writing files | `writing`, `interests`, `range_leases`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
-//! | Shared appends | `appends`, `direct_appends`, `ordered_writes`, `append_leases` | `Backlogs` |
+//! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
+//! | Writing files | `writing`, `range_leases`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
+//! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
-//! | Space | `quota`, `garbage`, `packs` | `QuotaLedger`, `Cleanup`, `PackLedger` |
-//! | Chunks that may hold old bytes | `write_history`, `doubts`, `unproven` | `DoubtState` |
+//! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
+//! | Chunks that may hold old bytes | `write_history`, `doubts` | `DoubtState` |
 
 mod access;
-mod append_leases;
 mod appends;
 mod attributes;
 mod calls;
 mod capacity;
-mod contact;
 mod contention;
 mod direct_appends;
 mod doubts;
-mod emptying;
 mod executions;
-mod extensions;
 mod followers;
 mod gaps;
 mod garbage;
 mod grants;
-mod growth;
 mod holders;
-mod interests;
-mod invariants;
 mod jobs;
 mod journal;
 mod leases;
-mod listings;
 mod locks;
-mod missing_chunks;
 mod namespace;
-mod ordered_writes;
-mod packs;
 mod preallocations;
-mod probation;
 mod proposals;
 mod quota;
 mod range_leases;
-mod read_claims;
 mod room;
 mod sessions;
 mod snapshots;
@@ -75,10 +61,7 @@ mod stores;
 mod syncs;
 mod takeovers;
 #[cfg(test)]
-#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 mod tests;
-mod tree_leases;
-mod unproven;
 mod waiters;
 mod write_history;
 mod writing;
@@ -91,8 +74,7 @@ use catena_store::Batch;
 use catena_types::{Epoch, FormatLevel, InodeId, Layout, Moment};
 use catena_wire::meta::{Error, Reply, Request, Response, Serial, Timestamp, VolumeId};
 pub use garbage::GarbageCursor;
-pub use jobs::{IfShort, Job, JobError, Work};
-pub use packs::Packing;
+pub use jobs::{Job, JobError, Work};
 pub use room::Supply;
 pub use sessions::LEASE_EXPIRES_AFTER;
 pub use writing::indexes;
@@ -120,9 +102,6 @@ const TERM_SHIFT: u32 = Epoch::TERM_SHIFT;
 /// Lower numbers are reserved for the root inode and for the cookies of `.` and `..`.
 const FIRST_NUMBER: u64 = catena_wire::meta::FIRST_COOKIE;
 
-/// The store's size, divided by the default [`Settings::log_tail_bytes`].
-pub const TAILS_PER_STORE: u64 = 256;
-
 /// Which volume a server serves, and the limits on its size.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -134,15 +113,6 @@ pub struct Settings {
     pub store_bytes: u64,
     /// The size of one step in taking or deleting a snapshot, in directory entries. Other calls run between steps.
     pub snapshot_step_entries: usize,
-    /// A page of a directory ends with the entry that takes it past this size. The default keeps it out of the connections'
-    /// budget for large frames.
-    pub page_bytes: usize,
-    /// How far the log may grow past one and a half times the tree.
-    pub log_slack_bytes: u64,
-    /// The size of the log's *tail*, its newest part, which always stays in the store.
-    pub log_tail_bytes: u64,
-    /// How long a new pack's segments stay in the store too, unless the log grows fast.
-    pub pack_settling_time: Duration,
 }
 
 impl Default for Settings {
@@ -152,10 +122,6 @@ impl Default for Settings {
             max_inodes: 15_000_000,
             store_bytes: catena_store::ETCD_QUOTA_BYTES,
             snapshot_step_entries: 100_000,
-            page_bytes: 56 << 10,
-            log_slack_bytes: crate::log::SLACK_BYTES,
-            log_tail_bytes: catena_store::ETCD_QUOTA_BYTES / TAILS_PER_STORE,
-            pack_settling_time: Duration::from_secs(30),
         }
     }
 }
@@ -242,15 +208,10 @@ pub struct Volume {
     first_own_inode: InodeId,
 
     sessions: Sessions,
-    tokens: extensions::Tokens,
     waiters: Waiters,
     leases: Leases,
-    tree_leases: tree_leases::TreeLeases,
-    listings: listings::KeptPages,
     contention: Contention,
-    emptying: emptying::Emptying,
     followers: BTreeMap<InodeId, followers::Followers>,
-    growth: growth::Growth,
     executions: BTreeMap<InodeId, executions::Execution>,
     /// Files that are shared, with the time of their last append.
     shared: BTreeMap<InodeId, Moment>,
@@ -264,7 +225,6 @@ pub struct Volume {
     /// The same.
     unstored_sync_states: SyncStates,
     quota_ledger: QuotaLedger,
-    pack_ledger: packs::PackLedger,
     room: room::RoomLedger,
     cleanup: Cleanup,
     barriers: Barriers,
@@ -272,9 +232,6 @@ pub struct Volume {
     deletion: Option<Deletion>,
     scheduler: Scheduler,
     doubt_state: doubts::DoubtState,
-    unproven: unproven::UnprovenChains,
-    /// Where the walk over the records of [missing chunks](missing_chunks) goes on.
-    next_with_missing_chunks: InodeId,
     /// The large layout that was granted last, as it was sent, unless any layout has changed since.
     last_layout_sent: RefCell<Option<(InodeId, Layout)>>,
     pub on_progress: OnProgress,
@@ -297,15 +254,10 @@ impl Volume {
             ticked: now.moment,
             serial: term << TERM_SHIFT,
             sessions: Sessions::new(now.moment),
-            tokens: Default::default(),
             waiters: Waiters::default(),
             leases: Leases::default(),
-            tree_leases: Default::default(),
-            listings: Default::default(),
             contention: Contention::default(),
-            emptying: Default::default(),
             followers: BTreeMap::new(),
-            growth: Default::default(),
             executions: BTreeMap::new(),
             shared: BTreeMap::new(),
             unshare_at: BTreeMap::new(),
@@ -315,15 +267,12 @@ impl Volume {
             unstored_gap_ends: GapEnds::new(),
             unstored_sync_states: SyncStates::new(),
             quota_ledger: QuotaLedger::default(),
-            pack_ledger: Default::default(),
             room: Default::default(),
             barriers: Barriers::default(),
             view_pages: Default::default(),
             deletion: None,
             scheduler: Scheduler::default(),
             doubt_state: Default::default(),
-            unproven: Default::default(),
-            next_with_missing_chunks: InodeId(0),
             last_layout_sent: RefCell::default(),
             on_progress: OnProgress(Box::new(|| ())),
         };
@@ -362,7 +311,7 @@ impl Volume {
             }
             Request::Poll(poll) => self.poll(ticket, poll),
             Request::Call(call) => self.call(ticket, call),
-            Request::Usage => self.reply(ticket, Ok(Reply::Usage(self.usage().into()))),
+            Request::Usage => self.reply(ticket, Ok(Reply::Usage(self.usage()))),
             Request::FilesOnChains { chains, after } => {
                 self.reply_when_durable(ticket, Ok(self.tree.files_on_chains(chains, after)))
             }
@@ -377,11 +326,6 @@ impl Volume {
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
             Request::Judge(query) => self.reply_when_durable(ticket, self.judge(query).map(Reply::Verdict)),
-            Request::CheckSettled(query) => self
-                .reply_when_durable(ticket, self.is_settled(query).then_some(Reply::Done).ok_or(Error::Busy)),
-            Request::UnsettledFiles { chains, after } => {
-                self.reply_when_durable(ticket, Ok(self.unsettled_files(&chains, after)))
-            }
             Request::Accept { inodes, noticed, closes_doubts } => {
                 self.accept(inodes, noticed, closes_doubts);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
@@ -396,7 +340,7 @@ impl Volume {
             | Request::RelayRead { .. } => self.reply(ticket, Err(Error::Invalid)),
             Request::SetQuota(limits) => {
                 limits.into_iter().for_each(|limit| self.set_limit(limit));
-                self.reply_when_durable(ticket, Ok(Reply::Usage(self.usage().into())));
+                self.reply_when_durable(ticket, Ok(Reply::Usage(self.usage())));
             }
         }
         self.run();
@@ -423,10 +367,7 @@ impl Volume {
         self.durable_at_tick = self.journal.passed();
         self.tick_sessions();
         self.apply_session_limits();
-        self.tree_leases.tick();
         self.contention.forget_old(now.moment);
-        self.emptying.forget_old(now.moment);
-        self.tick_growth();
         self.tick_backlogs();
         self.unshare_uncontended();
         self.range_recalls.forget_old(now.moment);
@@ -438,7 +379,6 @@ impl Volume {
         self.tick_room();
         self.tick_trims();
         self.tick_doubts();
-        self.tick_missing_chunks();
         // Whatever waits for time to pass is simply attempted again.
         self.waiters.wake_all();
         self.waiters.wake_blocked();
@@ -456,11 +396,6 @@ impl Volume {
         self.journal.open_bytes() > 0 || self.log.needs_compaction()
     }
 
-    /// Whether nothing waits for the changes so far, so that their commit may wait a moment for others to join it.
-    pub fn may_defer_commit(&self) -> bool {
-        self.journal.is_deferrable()
-    }
-
     /// Closes the open group. Commit the batches in order, then call [`Self::committed`].
     pub fn seal(&mut self) -> Vec<Batch> {
         let mut group = self.journal.seal();
@@ -471,11 +406,6 @@ impl Volume {
     /// Records that the sealed group is durable, and releases the outputs that waited for it.
     pub fn committed(&mut self) {
         self.journal.commit();
-    }
-
-    /// With the changes that are not durable yet.
-    pub fn tree(&self) -> &Tree {
-        &self.tree
     }
 
     /// The log's revision, counting the last group that was sealed.
@@ -543,9 +473,6 @@ impl Volume {
         }
         self.jobs.forget_failure();
         (self.leases.report, self.leases.confirmed_locks) = (None, None);
-        if catena_types::checks_invariants() {
-            self.check_invariants();
-        }
     }
 
     fn change(&mut self, change: Change) {
@@ -556,16 +483,10 @@ impl Volume {
         if matches!(change, Change::Layout { .. }) {
             self.last_layout_sent.take();
         }
-        if let Change::Inode { inode: directory, .. } | Change::Entry { directory, .. } = change {
-            self.listings.drop_all_of(directory);
-        }
         let resized = match change {
             Change::Inode { inode, .. } | Change::Layout { inode, .. } => Some(inode),
             _ => None,
         };
-        if catena_types::checks_invariants() {
-            assert!(!resized.is_some_and(|it| self.tree_leases.is_covered(it)), "{change:?} is covered");
-        }
         self.journal.record(&change, &self.tree);
         self.tree.apply(change);
         resized.into_iter().for_each(|inode| self.count_preallocation(inode));

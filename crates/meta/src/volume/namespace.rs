@@ -20,6 +20,7 @@ use crate::tree::{Change, Detail, Link, Listed, Record, Tree};
 const MAX_LINKS: u32 = i32::MAX as u32;
 const MAX_LISTED: u32 = 4096;
 const MAX_PREFETCHED: u32 = 256;
+const MAX_RECALLED_AHEAD: usize = 64;
 const DIRECTORY_SIZE: u64 = 4096;
 const SET_GROUP_ID: u16 = 0o2000;
 
@@ -245,24 +246,24 @@ impl Volume {
         Ok(inode)
     }
 
-    /// Adds a lease on the parent to the answer to a create, or without `info` to a rename, unless by the time of a retry the parent has gone.
+    /// Adds a lease on the parent to a create's answer, unless by the time of a retry the parent has gone.
     pub(super) fn with_parent(
         &mut self,
         context: CallContext,
         (parent, name): Path,
-        info: Option<InodeInfo>,
+        info: InodeInfo,
     ) -> Reply {
         let entries = || self.tree.entries_from(parent, 0).rev();
         let newest = entries().next().map_or(0, |(cookie, _)| cookie);
         let newest_other = entries().find(|(_, link)| *link.name != *name).map(|(cookie, _)| cookie);
         match self.acquire(context, parent, Want::Name) {
             Ok(parent) => Reply::Created(Box::new(Created {
-                info: info.unwrap_or_else(|| parent.clone()),
+                info,
                 parent,
                 newest_cookie: newest,
                 newest_other_cookie: newest_other,
             })),
-            Err(_) => info.map_or(Reply::Done, reply),
+            Err(_) => reply(info),
         }
     }
 
@@ -317,7 +318,6 @@ impl Volume {
         }
         self.set_entry((parent, name), None);
         self.drop_link(victim.0);
-        self.emptying.record_removal(parent, self.now.moment);
         Ok(())
     }
 
@@ -329,6 +329,25 @@ impl Volume {
         let Record { permissions, size, modified, .. } = self.tree.inodes[&inode].record;
         let contents = (kind != Kind::Directory).then_some((size, modified));
         if *copied == (Copied { inode, permissions, contents }) { Ok(()) } else { Err(Error::Changed.into()) }
+    }
+
+    /// If `directory` is being emptied from its oldest entry on, as by `rm -r`, recalls the next files' names
+    /// from all but the `remover`. Their removals then wait for no other host. A wrong guess only costs the
+    /// holders a lookup.
+    fn recall_ahead(&mut self, remover: ClientId, directory: InodeId, victim: InodeId) {
+        let modified = self.tree.inodes[&directory].record.modified;
+        let mut entries = self.tree.entries_from(directory, 0).map(|(_, link)| link);
+        if self.now.wall.seconds.abs_diff(modified.seconds) > 1
+            || entries.next().is_none_or(|it| it.inode != victim)
+        {
+            return;
+        }
+        let files = entries.take(MAX_RECALLED_AHEAD).filter(|link| link.kind != Kind::Directory);
+        let holds = files.flat_map(|link| {
+            self.leases.holders_of(link.inode, Right::Names).map(|holder| (link.inode, holder))
+        });
+        let holds = Vec::from_iter(holds.filter(|&(_, holder)| holder != remover).take(MAX_RECALLED_AHEAD));
+        holds.into_iter().for_each(|(inode, holder)| self.send_recall(inode, holder, true, false));
     }
 
     pub(super) fn rename(

@@ -23,7 +23,7 @@ use catena_wire::meta::{
 use super::garbage::ORPHAN_GRACE;
 use super::waiters::Waiter;
 use super::writing::indexes;
-use super::{Attempt, AttemptError, Packing, Settings, Volume};
+use super::{Attempt, AttemptError, Settings, Volume};
 use crate::tree::Change;
 
 const CHUNK: u64 = CHUNK_BYTES as u64;
@@ -45,8 +45,6 @@ const CHUNK_BYTES_FACTOR_WITH_BACKUPS: u64 = 8;
 const CHUNK_BYTES_MARGIN: u64 = 32 << 20;
 /// A drive rounds the length of a file's last chunk up to this.
 const DRIVE_UNIT_BYTES: u64 = 4 << 10;
-/// If the log has packs, only memory limits the records: to this much for each file that the volume may have.
-const RECORD_BYTES_PER_FILE: u64 = 192;
 
 /// What an owner whose file takes `needed` bytes gets in advance, out of `free`.
 pub(super) fn headroom_bytes(needed: u64, free: u64) -> u64 {
@@ -55,8 +53,14 @@ pub(super) fn headroom_bytes(needed: u64, free: u64) -> u64 {
 
 impl Settings {
     /// The log takes up to three times the records, and the store's history and free pages take more.
-    fn max_record_bytes_in_store(&self) -> u64 {
+    fn max_record_bytes(&self) -> u64 {
         self.store_bytes / 5
+    }
+
+    /// Higher than the limit for creates, so that existing files can still be written after creates have
+    /// stopped.
+    fn max_record_bytes_for_writes(&self) -> u64 {
+        self.store_bytes / 4
     }
 
     fn max_store_bytes(&self) -> u64 {
@@ -138,7 +142,7 @@ impl Volume {
             quota: self.tree.quota,
             max_files: self.settings.max_inodes,
             record_bytes: totals.record_bytes,
-            max_record_bytes: self.max_record_bytes(),
+            max_record_bytes: self.settings.max_record_bytes(),
             log_bytes: self.log.stored_bytes(),
             store_bytes: self.quota_ledger.store_bytes,
             max_store_bytes: self.settings.max_store_bytes(),
@@ -147,13 +151,8 @@ impl Volume {
             garbage_chunks: totals.garbage_chunks,
             is_restoring: self.tree.spared_below > 0,
             retained_bytes: totals.retained_bytes,
-            max_chunk_bytes: self.max_chunk_bytes().map(|bytes| bytes.saturating_add(self.pack_ledger.bytes)),
+            max_chunk_bytes: self.max_chunk_bytes(),
             chains_in_doubt: self.tree.doubts.count(),
-            has_lost_files: totals.losses > 0,
-            incomplete_files: self.tree.incomplete.len() as u64,
-            newest_incomplete: std::array::from_fn(|index| {
-                self.tree.incomplete.iter().nth_back(index).copied().unwrap_or_default()
-            }),
         }
     }
 
@@ -184,33 +183,14 @@ impl Volume {
         }
     }
 
-    fn max_record_bytes(&self) -> u64 {
-        let in_memory = self.settings.max_inodes.saturating_mul(RECORD_BYTES_PER_FILE);
-        let in_store = self.settings.max_record_bytes_in_store();
-        if self.pack_ledger.packing == Packing::Unused { in_store } else { in_store.max(in_memory) }
-    }
-
-    /// Records the size that the store reports. Without packs only a rewrite of the log can free space there, so the
-    /// store counts as full once it has no room for a rewrite.
+    /// Records the size that the store reports. Only a rewrite of the log can free space there, so the store
+    /// counts as full once it has no room for a rewrite.
     pub fn record_store_bytes(&mut self, bytes: u64) {
         let since = self.quota_ledger.store_full_since.unwrap_or(self.now.moment);
         self.quota_ledger.store_bytes = bytes;
-        let needed = if self.pack_ledger.packing == Packing::Unused {
-            self.store_bytes_after_rewrite()
-        } else {
-            bytes
-        };
-        self.quota_ledger.store_full_since = (needed >= self.settings.max_store_bytes()).then_some(since);
-    }
-
-    /// Whether the volume could do without packs.
-    pub(super) fn has_room_for_rewrite(&self) -> bool {
-        self.tree.totals.record_bytes < self.settings.max_record_bytes_in_store()
-            && self.store_bytes_after_rewrite() < self.settings.max_store_bytes()
-    }
-
-    fn store_bytes_after_rewrite(&self) -> u64 {
-        self.quota_ledger.store_bytes + self.log.rewrite_bytes_left(&self.tree)
+        self.quota_ledger.store_full_since = (bytes + self.log.rewrite_bytes_left(&self.tree)
+            >= self.settings.max_store_bytes())
+        .then_some(since);
     }
 
     pub(super) fn set_limit(&mut self, limit: QuotaLimit) {
@@ -257,7 +237,7 @@ impl Volume {
     }
 
     pub(super) fn check_may_add_records(&self) -> Attempt {
-        if self.tree.totals.record_bytes >= self.max_record_bytes() {
+        if self.tree.totals.record_bytes >= self.settings.max_record_bytes() {
             return Err(Error::VolumeFull.into());
         }
         match self.quota_ledger.store_full_since {
@@ -383,7 +363,7 @@ impl Volume {
     }
 
     /// The quota that is neither used nor granted, or `None` if there is no limit.
-    pub(super) fn free_bytes(&self) -> Option<u64> {
+    fn free_bytes(&self) -> Option<u64> {
         if self.is_too_full_for_layouts() {
             return Some(0);
         }
@@ -391,9 +371,8 @@ impl Volume {
         self.tree.quota.bytes.map(|quota| quota.saturating_sub(taken))
     }
 
-    /// Existing files can still be written for a while after creates have stopped.
     pub(super) fn is_too_full_for_layouts(&self) -> bool {
-        self.tree.totals.record_bytes >= self.max_record_bytes().saturating_add(self.max_record_bytes() / 4)
+        self.tree.totals.record_bytes >= self.settings.max_record_bytes_for_writes()
     }
 
     fn refusal_of_bytes(&self) -> Error {

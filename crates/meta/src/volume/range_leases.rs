@@ -74,8 +74,7 @@ impl Volume {
         // A lone write that extends a followed file has to wait for its announcement anyway, so a lease would only risk an error.
         let is_lone =
             ahead == 0 && needed.end > self.tree.end_index(inode) && self.has_other_follower(inode, client);
-        let Some(start) = first_hole.filter(|_| !is_lone && self.policy(inode, client).may_lease_ranges)
-        else {
+        let Some(start) = first_hole.filter(|_| !is_lone && !self.has_other_appender(inode, client)) else {
             return Ok(0..0);
         };
         if self.jobs.is_being_created(inode, start) || self.waiters.is_blocked(inode) {
@@ -93,6 +92,9 @@ impl Volume {
             self.change(Change::RangeLease { inode, start, lease: Some((leased.end, client)) });
             self.quota_ledger.add_grant(inode, (leased.end - start) * CHUNK);
             self.room.hold((leased.end - start) * CHUNK);
+            if self.has_other_writer(inode, client) {
+                self.contention.record_slice(inode, self.now.moment);
+            }
         }
         Ok(leased)
     }

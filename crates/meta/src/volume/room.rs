@@ -112,16 +112,6 @@ impl RoomLedger {
         spent_bytes
     }
 
-    /// For an owner that has stored `bytes` more, and keeps the rest of its room.
-    pub fn spend_of_owner(&mut self, inode: InodeId, bytes: u64) {
-        let OwnersRoom { held_bytes, used_bytes } = self.owner(inode);
-        let spent_bytes = bytes.min(held_bytes);
-        let rest =
-            OwnersRoom { held_bytes: held_bytes - spent_bytes, used_bytes: used_bytes.saturating_sub(bytes) };
-        self.replace_owner(inode, rest);
-        self.spend(spent_bytes);
-    }
-
     fn replace_owner(&mut self, inode: InodeId, room: OwnersRoom) -> OwnersRoom {
         let earlier =
             if room.held_bytes > 0 { self.owners.insert(inode, room) } else { self.owners.remove(&inode) };
@@ -175,11 +165,6 @@ impl Volume {
         while ledger.spent.front_mut().is_some_and(is_measured) {
             ledger.spent_bytes -= ledger.spent.pop_front().map_or(0, |(_, bytes)| bytes);
         }
-    }
-
-    /// Whether a newer figure would give back much of the limit.
-    pub fn awaits_measurement(&self) -> bool {
-        matches!(self.room.supply, Supply::Known(room, _) if self.room.spent_bytes > u128::from(room.limit_bytes / 4))
     }
 
     pub(super) fn inherit_room(&mut self) {
@@ -323,12 +308,6 @@ impl Volume {
         self.room
             .room()
             .map_or(UNLIMITED, |room| self.room_limit(room).saturating_sub(self.room.promised_bytes()))
-    }
-
-    /// Each session's share of what this leader could still promise, for use if it fails. The manager leaves as much again for
-    /// the next leader. A quota has no such slack.
-    pub(super) fn outage_room(&self) -> u64 {
-        if self.free_bytes().is_some() { 0 } else { self.free_room() / self.sessions.count().max(1) as u64 }
     }
 
     /// What the volume's preallocations may add up to, or `None` if the manager does not say.

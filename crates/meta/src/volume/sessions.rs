@@ -15,37 +15,42 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use catena_types::extension::Token;
-use catena_types::lease_times::{ISOLATED_AFTER, MIN_STORED_SILENCE};
-pub use catena_types::lease_times::{LEASE_EXPIRES_AFTER, RECONNECTION_TIME, SESSION_ENDS_AFTER};
 use catena_types::{ClientId, Feature, FormatLevel, InodeId, Moment};
 use catena_wire::CredentialsId;
 use catena_wire::meta::{
     Claim, Error, Join, Joined, LeaseMode, MAX_PAGE_ITEMS, MAX_PREDECESSORS, Notice, POLL_WAIT, Poll, Reply,
-    Serial,
+    SESSION_LEASE, Serial,
 };
 
 use super::access::GUEST_TIMEOUT;
 use super::appends::LostAppend;
 use super::capacity::SessionCounts;
-use super::contact::Contact;
 use super::followers::SizeNotice;
 use super::journal::Gate;
 use super::leases::Hold;
-use super::probation::Probation;
 use super::takeovers::ReplacedClients;
 use super::{Attempt, Output, Ticket, Volume};
 use crate::tree::{Change, SessionState, Taint};
 
+/// Allows for a client whose clock runs a twentieth slower than ours.
+pub const LEASE_EXPIRES_AFTER: Duration = Duration::from_millis(SESSION_LEASE.as_millis() as u64 * 21 / 20);
+pub const SESSION_ENDS_AFTER: Duration = Duration::from_secs(3600);
 /// A longer gap between ticks means that this process was stalled. The gap does not count as the clients'
 /// silence, but what came before it still does.
 const MAX_COUNTED_GAP: Duration = Duration::from_secs(1);
+/// The leader counts as isolated when no client is heard for this long: several times a healthy client's poll
+/// interval.
+const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 /// After this long with no client heard, the clients are presumed dead, so that their unlinked files are
 /// collected.
 const MAX_ISOLATION: Duration = Duration::from_secs(300);
+/// How long a client may need to notice that a partition has healed.
+pub const RECONNECTION_TIME: Duration = Duration::from_secs(3);
 /// The longest that a session [keeps its locks](Volume::keeps_locks) after it has expired. It is enough for another writer
 /// to be silent for almost a lease, and then to give the session time to return.
 pub const MAX_LOCK_DELAY: Duration = LEASE_EXPIRES_AFTER.saturating_add(RECONNECTION_TIME.saturating_mul(2));
+/// Several times a healthy client's poll interval.
+const MIN_STORED_SILENCE: Duration = Duration::from_secs(2);
 /// The most holds in a volume. A new leader must hear of every hold before it allows most changes, so this
 /// bounds the time that a failover takes.
 pub const MAX_HOLDS: usize = 300_000;
@@ -71,10 +76,7 @@ pub struct Session {
     pub newest_level: FormatLevel,
     /// It has taken over from the previous release, which gives its leases back before it has found its stores.
     pub(super) has_older_predecessor: bool,
-    /// The waiting poll, and when it is answered even without a notice.
     poll: Option<(Ticket, Moment)>,
-    pub(super) contact: Contact,
-    pub(super) probation: Probation,
     /// The silence that earlier leaders had counted before `last_heard`.
     inherited_silence: Duration,
     /// Passes once no later leader can take the session for silent.
@@ -89,10 +91,6 @@ pub struct Session {
     pub failed: BTreeMap<u64, Error>,
     /// The calls whose records are in a backlog.
     pub backlogged: BTreeSet<u64>,
-    /// One failure could take both this leader's copy of a record and the client's.
-    pub is_on_leaders_machine: bool,
-    /// Passes once later leaders know that the client's appends may return early.
-    pub early_appends_gate: Gate,
     pub lost_appends: BTreeMap<InodeId, LostAppend>,
     /// The serial of each [`Notice::QueryLocks`] that the client has yet to answer.
     pub lock_queries: BTreeMap<InodeId, Serial>,
@@ -130,24 +128,15 @@ impl Session {
         &mut self,
         durable_at_tick: Gate,
         max_holds: u32,
-        (token, outage_room): (Option<Token>, u64),
         now: Moment,
     ) -> Option<(Ticket, Gate, Reply)> {
         let due = self.notices.iter().take_while(|(gate, _)| *gate <= durable_at_tick).take(MAX_PAGE_ITEMS);
         let any = due.clone().next().is_some();
-        let (ticket, _) = self.poll.take_if(|(_, due)| any || now >= *due)?;
+        let (ticket, _) = self.poll.take_if(|(_, since)| any || now - *since >= POLL_WAIT)?;
         Some((
             ticket,
             self.renewable_at,
-            Reply::Notices {
-                renews_directories: due.clone().count() == self.notices.len(),
-                notices: due.map(|(_, notice)| *notice).collect(),
-                max_holds,
-                stamp: Some(now.0.as_nanos() as u64),
-                is_renewal_withheld: self.probation.is_on(),
-                token: token.filter(|_| !self.probation.is_on()),
-                outage_room,
-            },
+            Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), max_holds },
         ))
     }
 }
@@ -167,7 +156,6 @@ pub struct Sessions {
     max_holds: u32,
     /// When `max_holds` was last computed, and surplus sessions were ended.
     limits_updated: Moment,
-    pub(super) contacts_checked: Moment,
     /// No session expires before this.
     no_expiry_before: Moment,
     /// No client has been heard for [`ISOLATED_AFTER`].
@@ -189,7 +177,6 @@ impl Sessions {
             replaced,
             max_holds: u32::MAX,
             limits_updated: now,
-            contacts_checked: now,
             no_expiry_before: now,
             hears_nobody: false,
             have_all_expired: false,
@@ -207,15 +194,6 @@ impl Sessions {
 
     pub fn iter(&self) -> impl Iterator<Item = (&ClientId, &Session)> {
         self.table.iter()
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&ClientId, &mut Session)> {
-        self.table.iter_mut()
-    }
-
-    /// Whether a client's silence may have been this leader's fault.
-    pub fn may_share_silence(&self, now: Moment) -> bool {
-        self.hears_nobody || now < self.no_expiry_before
     }
 
     pub fn count(&self) -> usize {
@@ -322,7 +300,7 @@ impl Volume {
     }
 
     pub(super) fn join(&mut self, join: Join) -> Result<Joined, Error> {
-        let Join { client, floor, mut claims, appends, is_last_page, predecessors, newest_level } = join;
+        let Join { client, floor, claims, appends, is_last_page, predecessors, newest_level } = join;
         if predecessors.len() > MAX_PREDECESSORS || predecessors.contains(&client) {
             return Err(Error::Invalid);
         }
@@ -343,17 +321,13 @@ impl Volume {
         let session = self.sessions.get_mut(&client).expect("it was just found");
         let join_serial = session.floor;
         session.newest_level = newest_level;
-        // The answer to a join always renews the lease.
-        session.probation.end();
         if floor != Some(join_serial) && (floor.is_some() || session.joining.is_some()) {
             return Err(Error::Rejoin { floor: join_serial });
         }
         // A repeated join is answered, but its claims are out of date.
         let claiming = session.joining.is_some();
         if let Some(claimed) = &mut session.joining {
-            let inodes = claims.iter().map(|claim| claim.inode);
-            // A set is built much faster than it is extended.
-            if claimed.is_empty() { *claimed = inodes.collect() } else { claimed.extend(inodes) }
+            claimed.extend(claims.iter().map(|claim| claim.inode));
         }
         if self.tree.is_expired(client) {
             self.set_session_state(client, SessionState::Returning);
@@ -361,9 +335,6 @@ impl Volume {
         let expired = self.tree.sessions[&client] == SessionState::Returning;
         // Only a session that this leader inherited can have read leases that this leader does not know of.
         let has_read_leases = !expired && self.sessions.is_unreclaimed(client);
-        if claiming && has_read_leases {
-            self.take_read_claims(client, &mut claims);
-        }
         let was_never_granted = |claim: &Claim| {
             let is_read_lease =
                 claim.names || matches!(claim.mode, LeaseMode::Cached | LeaseMode::SharedRead);
@@ -382,11 +353,8 @@ impl Volume {
             appends.into_iter().for_each(|unwritten| self.reclaim_append(client, unwritten));
         }
         if let Some(claimed) = self.session(client).joining.take_if(|_| is_last_page) {
-            let now = self.now.moment;
-            self.session(client).contact.record(now);
             self.session(client).owes_claims_since = None;
             self.drop_unclaimed(client, &claimed);
-            self.tree_leases.end(client);
             self.session(client).withdraw_needless_size_notices();
             self.forget_unknown_holds(client);
             // A returning session may rely on leases from the last leader until it has read this answer.
@@ -416,14 +384,11 @@ impl Volume {
             Err(error) => return self.reply(ticket, Err(error)),
             Ok(()) => {}
         }
-        let due = self.now.moment + if self.record_contact(&poll) { Duration::ZERO } else { POLL_WAIT };
-        if poll.echo.is_some() {
-            self.review_probation(poll.client);
-        }
+        let now = self.now.moment;
         self.record_heard(poll.client);
         let session = self.session(poll.client);
         while session.notices.pop_front_if(|(_, notice)| notice.serial() <= poll.received).is_some() {}
-        if let Some((earlier, _)) = session.poll.replace((ticket, due)) {
+        if let Some((earlier, _)) = session.poll.replace((ticket, now)) {
             self.reply(earlier, Err(Error::Busy));
         }
         self.flush_poll(poll.client);
@@ -455,7 +420,6 @@ impl Volume {
             && self.tree.format_level.allows(Feature::StoredSilences)
         {
             self.change(Change::Silence { client, seconds });
-            self.limit_all_early_appends(client);
         }
     }
 
@@ -501,44 +465,32 @@ impl Volume {
         if now >= self.sessions.no_expiry_before {
             self.successors_with_overdue_claims().into_iter().for_each(|client| self.expire(client));
         }
-        let (gap, for_outage) = (now - self.ticked, self.terms_for_outage());
-        let (mut polls, mut silent, mut unrenewed) = (Vec::new(), Vec::new(), Vec::new());
+        let gap = now - self.ticked;
+        let (mut polls, mut silent) = (Vec::new(), Vec::new());
         for (&client, session) in &mut self.sessions.table {
             if gap > MAX_COUNTED_GAP {
                 session.last_heard = now.min(session.last_heard + gap);
-                session.probation.end();
             }
             session.recalled.retain(|&(inode, names), since| {
                 let is_owed = |hold: &Hold| if names { hold.names.recalled } else { hold.mode_recalled };
                 now - *since < GUEST_TIMEOUT || self.leases.get(inode, client).is_some_and(is_owed)
             });
-            polls.extend(session.take_poll(self.durable_at_tick, self.sessions.max_holds, for_outage, now));
+            polls.extend(session.take_poll(self.durable_at_tick, self.sessions.max_holds, now));
             let silence = now - session.last_heard + session.inherited_silence;
-            let since_renewal = silence.max(session.probation.unrenewed_for(now));
-            if since_renewal >= MIN_STORED_SILENCE && !is_isolated {
-                unrenewed.push((client, since_renewal));
-            }
-            if session.probation.has_failed(session.last_heard, now) && now >= self.sessions.no_expiry_before
-            {
-                silent.push((client, LEASE_EXPIRES_AFTER));
-            } else if silence >= MIN_STORED_SILENCE {
+            if silence >= MIN_STORED_SILENCE {
                 silent.push((client, silence));
             }
         }
         polls
             .into_iter()
             .for_each(|(ticket, gate, reply)| self.journal.send(gate, Output::Reply(ticket, Ok(reply))));
-        self.note_silences(&unrenewed);
         let is_anyone_awaited = self.sessions.have_all_expired || now < self.sessions.no_calls_before;
         for (client, silence) in silent {
             if silence >= SESSION_ENDS_AFTER && !is_anyone_awaited {
                 self.end_session(client);
             } else if self.tree.is_expired(client) || is_isolated {
                 continue;
-            } else if silence >= LEASE_EXPIRES_AFTER
-                && now >= self.sessions.no_expiry_before
-                && !self.may_have_extended(client)
-            {
+            } else if silence >= LEASE_EXPIRES_AFTER && now >= self.sessions.no_expiry_before {
                 self.expire(client);
             } else {
                 self.store_silence(client, silence);
@@ -560,7 +512,6 @@ impl Volume {
     }
 
     pub(super) fn end_session(&mut self, client: ClientId) {
-        self.tree_leases.end(client);
         self.backlogs.acknowledge_session(client);
         for inode in self.session(client).held.clone() {
             self.evict(inode, client);
@@ -586,12 +537,7 @@ impl Volume {
         }
         self.sessions.counts.add(client);
         let floor = self.next_serial();
-        self.sessions
-            .table
-            .entry(client)
-            .or_insert(Session { floor, ..Session::default() })
-            .contact
-            .record(self.now.moment);
+        self.sessions.table.insert(client, Session { floor, ..Session::default() });
         self.set_session_state(client, SessionState::Active);
         Ok(())
     }
@@ -614,9 +560,6 @@ impl Volume {
             return;
         }
         let valid = has_read_leases && self.is_claim_valid(client, &claim);
-        if valid && claim.mode == LeaseMode::Cached {
-            self.redo_confirmation(client, claim.inode);
-        }
         let kept = self.hold_or_default(claim.inode, client);
         self.edit_hold(claim.inode, client, |hold| {
             hold.described = claim.serial;
@@ -634,7 +577,7 @@ impl Volume {
                 hold.mode_granted = claim.serial;
             }
         });
-        self.reclaim_interest(client, claim);
+        self.reclaim_descriptors(client, claim);
         self.reclaim_stores(client, claim, kept, has_read_leases);
         self.reclaim_execution(client, claim, has_read_leases);
         if self
@@ -680,7 +623,6 @@ impl Volume {
         let (floor, now) = (self.next_serial(), self.now.moment);
         let session = self.session(client);
         (session.floor, session.expired_at) = (floor, now);
-        session.probation.end();
         session.joining = Some(BTreeSet::new());
         session.notices.clear();
         session.lock_queries.clear();
@@ -692,7 +634,6 @@ impl Volume {
         orphans
             .extend(self.sessions.with_unknown_holds.contains(&client).then(|| self.settings.volume.root()));
         self.set_session_state(client, SessionState::Expired { orphans });
-        self.tree_leases.end(client);
         for inode in held {
             self.touch_if_leased(inode, |_, holder| holder == client);
             let may_have_stores = self.may_have_stores(inode, client);
@@ -712,13 +653,10 @@ impl Volume {
         }
     }
 
-    pub(super) fn flush_poll(&mut self, client: ClientId) {
+    fn flush_poll(&mut self, client: ClientId) {
         let (durable_at_tick, max_holds, now) =
             (self.durable_at_tick, self.sessions.max_holds, self.now.moment);
-        let for_outage = self.terms_for_outage();
-        if let Some((ticket, gate, reply)) =
-            self.session(client).take_poll(durable_at_tick, max_holds, for_outage, now)
-        {
+        if let Some((ticket, gate, reply)) = self.session(client).take_poll(durable_at_tick, max_holds, now) {
             self.journal.send(gate, Output::Reply(ticket, Ok(reply)));
         }
     }

@@ -3,7 +3,10 @@
 //! Writes that are not durable are with an owner, under a range lease, or in the file's backlog. The call waits for
 //! each of these. If their writer is lost or abandons them instead, the file has *dropped writes* until a sync has
 //! reported that, or the file is emptied. Every other descriptor that is open at that report makes one report too.
-//! A log, which has lost nothing but appends, can still be renamed and linked.
+//!
+//! An *appender* is a client with a descriptor that appends to the file. While there is one, no write that has returned
+//! is only on another client, so the death of one of a log's writers leaves nothing to report to the others. The same holds
+//! while any client has the file open for writing, except for the writes under range leases, which checkpoints need.
 //!
 //! An owner says what it may leave [`Unsynced`] in a `ResumeWriting`. Each commit takes that back. So an owner leaves no
 //! error if it dies with no write that has returned and is not durable.
@@ -11,10 +14,10 @@
 //! With [`Feature::StoredSyncStates`] all this is in the tree. Without, it is only in the leader's memory: a new leader
 //! knows of no dropped writes, and counts every owner as having unsynced writes.
 
-use catena_types::sabotage::Bug;
 use catena_types::{ClientId, Epoch, Feature, InodeId};
-use catena_wire::meta::{Error, LeaseMode, Serial, Unsynced};
+use catena_wire::meta::{Claim, Error, LeaseMode, Serial, Unsynced};
 
+use super::access::is_guest;
 use super::leases::Right;
 use super::waiters::Waiter;
 use super::{Attempt, Volume};
@@ -23,8 +26,7 @@ use crate::tree::{Change, SyncState};
 impl SyncState {
     /// The loss that a descriptor's sync must report, if the descriptor knows of those up to `known_loss`.
     pub(super) fn loss_to_report(&self, known_loss: Serial) -> Option<Serial> {
-        self.dropped
-            .or((self.reported > known_loss && !Bug::LossReportedOnce.is_on()).then_some(self.reported))
+        self.dropped.or((self.reported > known_loss).then_some(self.reported))
     }
 }
 
@@ -50,7 +52,91 @@ impl Volume {
     /// For a rename or a link, by which programs publish a finished file. Call it after the call's other recalls, whose
     /// leases are then withheld for as long as this waits.
     pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
-        if self.sync(waiter, inode)?.is_incomplete() { Err(Error::DroppedWrites.into()) } else { Ok(()) }
+        match self.sync(waiter, inode)?.dropped {
+            // An older client could never clear the error.
+            Some(_) if self.knows_sync_states(waiter.client) => Err(Error::DroppedWrites.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// A client becomes an appender only once no write depends on another client.
+    pub(super) fn set_appender(&mut self, waiter: &Waiter, inode: InodeId, is_appender: bool) -> Attempt {
+        let Waiter { client, sequence, .. } = *waiter;
+        let is_late = self.leases.get(inode, client).is_some_and(|hold| hold.appender_call > sequence);
+        if is_late
+            || self.tree.file(inode).is_err()
+            || !is_appender && self.leases.get(inode, client).is_none()
+        {
+            return Ok(());
+        }
+        if is_appender {
+            if self.leases.owner(inode).is_some_and(|owner| owner != client) {
+                self.recall(inode, &[Right::Owned], None)?;
+            }
+            self.sync(waiter, inode)?;
+            self.end_early_appends_of_others(inode, client)?;
+        }
+        self.edit_hold(inode, client, |hold| {
+            (hold.is_appender, hold.appender_call) = (is_appender, sequence)
+        });
+        Ok(())
+    }
+
+    /// For a client that has opened the file for writing, or closed it. An `open` waits for the writes that would be lost
+    /// with another client.
+    pub(super) fn set_writer(
+        &mut self,
+        client: ClientId,
+        inode: InodeId,
+        is_writer: bool,
+        report: u64,
+    ) -> Attempt {
+        self.record_writer(client, inode, is_writer, report);
+        if !self.leases.get(inode, client).is_some_and(|hold| hold.is_writer) {
+            return Ok(());
+        }
+        if self.leases.owner(inode).is_some_and(|it| it != client && self.may_have_unsynced_writes(inode, it))
+        {
+            self.recall(inode, &[Right::Owned], None)?;
+        }
+        self.end_early_appends_of_others(inode, client)
+    }
+
+    /// A guest cannot be a writer.
+    pub(super) fn record_writer(&mut self, client: ClientId, inode: InodeId, is_writer: bool, report: u64) {
+        if !is_guest(client) && self.leases.get(inode, client).is_some_and(|hold| hold.writer_report < report)
+        {
+            self.edit_hold(inode, client, |hold| (hold.is_writer, hold.writer_report) = (is_writer, report));
+        }
+    }
+
+    /// The owner may have been allowed to buffer while this client had expired, or before a new leader knew of it. A guest
+    /// cannot be an appender.
+    pub(super) fn reclaim_descriptors(&mut self, client: ClientId, claim: Claim) {
+        let (inode, is_appender) = (claim.inode, claim.is_appender && !is_guest(client));
+        self.edit_hold(inode, client, |hold| {
+            hold.is_appender = is_appender;
+            // Without a report, that was a predecessor's.
+            hold.is_writer &= hold.writer_report > 0;
+        });
+        self.record_writer(client, inode, true, claim.writer_report);
+        if let Some(owner) = self.leases.owner(inode).filter(|&owner| self.has_other_writer(inode, owner))
+            && self.may_have_unsynced_writes(inode, owner)
+            && !self.tree.is_expired(owner)
+        {
+            self.send_recall(inode, owner, false, true);
+        }
+    }
+
+    /// Whether the client may buffer no write.
+    pub(super) fn has_other_appender(&self, inode: InodeId, client: ClientId) -> bool {
+        self.leases.holders_of(inode, Right::Appender).any(|appender| appender != client)
+    }
+
+    /// Whether the client may buffer writes only under a range lease, if at all.
+    pub(super) fn has_other_writer(&self, inode: InodeId, client: ClientId) -> bool {
+        self.has_other_appender(inode, client)
+            || self.leases.holders_of(inode, Right::Writer).any(|it| it != client)
     }
 
     /// Returns whether the owner may buffer.
@@ -63,7 +149,7 @@ impl Volume {
     ) -> Result<bool, Error> {
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Recalled);
-        } else if !self.policy(inode, client).may_buffer {
+        } else if self.has_other_writer(inode, client) {
             return Ok(false);
         }
         let unsynced = unsynced.max(self.unsynced_of(inode, client));
@@ -75,14 +161,15 @@ impl Volume {
     /// Stores what the owner expects to buffer, which saves its `ResumeWriting` a commit. Only a later leader must assume
     /// that the owner has begun to: the grant may never reach it, or it may never write.
     pub(super) fn record_new_owner(&mut self, inode: InodeId, owner: ClientId, expected: Unsynced) {
-        let expected =
-            if self.expected_policy(inode, owner).may_buffer { expected } else { Unsynced::Nothing };
-        self.record_unsynced(inode, expected);
-        self.edit_hold(inode, owner, |hold| hold.is_new_owner = true);
+        let expected = if self.has_other_writer(inode, owner) { Unsynced::Nothing } else { expected };
+        self.record_unsynced(inode, owner, expected);
+        let will_ask = self.knows_sync_states(owner);
+        self.edit_hold(inode, owner, |hold| hold.is_new_owner = will_ask);
     }
 
-    /// For an owner that is new, or has published or proposed all its writes.
-    pub(super) fn record_unsynced(&mut self, inode: InodeId, unsynced: Unsynced) {
+    /// For an owner that is new, or has published or proposed all its writes. An older client would write without a word.
+    pub(super) fn record_unsynced(&mut self, inode: InodeId, owner: ClientId, unsynced: Unsynced) {
+        let unsynced = if self.knows_sync_states(owner) { unsynced } else { Unsynced::Writes };
         self.edit_sync_state(inode, |state| state.unsynced = unsynced);
     }
 
@@ -95,25 +182,8 @@ impl Volume {
         self.edit_sync_state(inode, |state| state.unsynced = Unsynced::default());
     }
 
-    /// For a client that is about to stop, with all its writes durable. It may own files whose grants never reached it.
-    pub(super) fn settle_writes(&mut self, client: ClientId, has_reported_losses: bool) {
-        self.limit_all_early_appends(client);
-        let floor = self.session(client).floor;
-        let is_unused = |&&(inode, writer): &&(InodeId, ClientId)| {
-            let hold = self.hold_or_default(inode, writer);
-            let is_unclaimed = hold.mode_recalled && hold.mode_granted == floor;
-            matches!(hold.mode, LeaseMode::Owned(_))
-                && (hold.is_new_owner || is_unclaimed && has_reported_losses)
-        };
-        for (inode, _) in
-            Vec::from_iter(self.tree.writers.iter().filter(|it| it.1 == client).filter(is_unused).copied())
-        {
-            self.record_unsynced(inode, Unsynced::Nothing);
-        }
-    }
-
     /// Whether taking a writer's mode away could drop writes that have returned.
-    pub fn may_have_unsynced_writes(&self, inode: InodeId, writer: ClientId) -> bool {
+    pub(super) fn may_have_unsynced_writes(&self, inode: InodeId, writer: ClientId) -> bool {
         self.unsynced_of(inode, writer) > Unsynced::Nothing
     }
 
@@ -121,10 +191,8 @@ impl Volume {
         if self.tree.write_epochs[&inode].owned {
             let is_new = self.leases.get(inode, writer).is_some_and(|hold| hold.is_new_owner);
             if is_new { Unsynced::Nothing } else { self.sync_state(inode).unsynced }
-        } else if self.has_range_lease(inode, writer) {
+        } else if self.has_range_lease(inode, writer) || self.may_have_unreclaimed_appends(inode, writer) {
             Unsynced::Writes
-        } else if self.may_have_unreclaimed_appends(inode, writer) {
-            self.kind_of_pending_records(inode)
         } else {
             Unsynced::Nothing
         }
@@ -137,11 +205,7 @@ impl Volume {
     pub(super) fn record_dropped(&mut self, inode: InodeId, lost: Unsynced) {
         if lost > Unsynced::Nothing && self.tree.file(inode).is_ok() {
             let serial = self.next_serial();
-            self.edit_sync_state(inode, |state| {
-                let is_log = lost == Unsynced::Appends && !state.is_incomplete();
-                (state.dropped, state.dropped_appends) =
-                    (Some(serial), if is_log { serial } else { Serial(0) });
-            });
+            self.edit_sync_state(inode, |state| state.dropped = Some(serial));
         }
     }
 
@@ -186,5 +250,11 @@ impl Volume {
             false if state == SyncState::default() => _ = self.unstored_sync_states.remove(&inode),
             false => _ = self.unstored_sync_states.insert(inode, state),
         }
+    }
+
+    fn knows_sync_states(&self, client: ClientId) -> bool {
+        self.sessions
+            .get(&client)
+            .is_some_and(|session| session.newest_level.allows(Feature::StoredSyncStates))
     }
 }

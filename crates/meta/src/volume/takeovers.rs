@@ -71,7 +71,6 @@ impl Volume {
             self.move_following(inode, predecessor, successor);
             self.move_execution(inode, predecessor, successor);
         }
-        self.tree_leases.hand_over(predecessor, successor);
         self.move_locks(predecessor, successor);
         // This leader does not know which unlinked files the predecessor had open.
         if self.sessions.is_unreclaimed(predecessor) {

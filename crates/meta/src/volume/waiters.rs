@@ -46,9 +46,7 @@ impl Waiter {
     /// The file and its new size, if the caller cannot drop its pages until it has the answer.
     pub fn truncate_under_pages(&self) -> Option<(InodeId, Option<u64>)> {
         match self.operation {
-            Operation::SetAttributes { inode, changes, .. } if changes.then_own => {
-                Some((inode, changes.size))
-            }
+            Operation::SetAttributes { inode, changes } if changes.then_own => Some((inode, changes.size)),
             _ => None,
         }
     }
@@ -116,10 +114,6 @@ impl Waiters {
     /// The calls that are parked on an inode, or `None` if there are none.
     pub fn on(&self, inode: InodeId) -> Option<&[Waiter]> {
         self.parked.get(&inode).map(Vec::as_slice)
-    }
-
-    pub fn all(&self) -> impl Iterator<Item = (InodeId, &[Waiter])> {
-        self.parked.iter().map(|(&inode, calls)| (inode, &calls[..]))
     }
 
     pub fn has_room_for(&self, waiter: &Waiter) -> bool {

@@ -63,7 +63,6 @@ impl Volume {
     }
 
     fn record_beginning(&mut self, inode: InodeId) {
-        self.keep_settled(inode);
         let milestone = self.tree.milestone_before_write(inode, self.latest_epoch());
         milestone.into_iter().for_each(|change| self.change(change));
         let file = &self.tree.inodes[&inode];

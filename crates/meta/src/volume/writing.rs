@@ -13,10 +13,8 @@
 //! A frozen chunk is never patched. An owner replaces it with a copy, and so does a repair. A shared write epoch has no
 //! frozen chunk from the end of the file on, and a shared writer that meets one elsewhere must become the owner.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
-use catena_types::sabotage::Bug;
 use catena_types::{
     CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, MAX_FILE_BYTES, Moment, Place, Run,
 };
@@ -35,8 +33,6 @@ use crate::tree::{Change, Taint, WriteEpoch};
 const BIND_AHEAD: u64 = 3;
 /// In one commit. Any further runs stay bound.
 const MAX_EMPTIED_RUNS: usize = 1024;
-/// More than a host can move between two commits. It bounds the work for a commit that a client has made up.
-const MAX_MOVED_CHUNKS: usize = 100_000;
 
 /// The indexes of the chunks that hold these bytes.
 pub fn indexes(bytes: &Range<u64>) -> Range<u64> {
@@ -97,19 +93,6 @@ impl Volume {
             return Ok(());
         }
         self.recall_unless(inode, Right::MODES, |_, client| leaving == Some(client))
-    }
-
-    /// A failed write past the end returns while its host's other writes are still in flight. One of those may yet grow the
-    /// file over the failed write's bytes, so until then the size would show that write as not having taken effect.
-    pub(super) fn await_failed_extension(&mut self, inode: InodeId) -> Attempt {
-        if self.tree.taint(inode) < Taint::Suspect {
-            return Ok(());
-        }
-        let (past_end, mut writers) = (self.tree.file(inode)?.record.size..u64::MAX, BTreeSet::new());
-        if self.tree.reservations_in(inode, past_end).all(|(_, writer)| writers.insert(writer)) {
-            return Ok(());
-        }
-        self.recall(inode, &[Right::SharedWrite], None)
     }
 
     /// Begins a write epoch of ownership in a file that has no write epoch.
@@ -212,9 +195,12 @@ impl Volume {
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Revoked);
         }
-        // A proposal says that a write is durable, and this commit leaves that write out. The owner must have dropped its
-        // writes and abandoned the file, with a release that is still on its way. The commit would lose the write.
-        if then != AfterCommit::Abandon && self.contradicts_proposal(commit) {
+        // A proposal says that chunk 0 is durable, and this commit leaves that chunk out. The owner must have dropped its
+        // writes and abandoned the file, with a release that is still on its way. The commit would lose the chunk.
+        if self.tree.proposals.contains_key(&inode)
+            && then != AfterCommit::Abandon
+            && commit.bound.place(0).is_none()
+        {
             return Err(Error::Revoked);
         }
         if size > MAX_FILE_BYTES {
@@ -230,7 +216,7 @@ impl Volume {
         let (used_bytes, retained_bytes) = (self.tree.totals.used_bytes(), self.tree.totals.retained_bytes);
         match runs {
             // The common small file need not remember a wide stripe.
-            [only] if then.ends_ownership() => self.bind(inode, [only.narrowed()].into_iter().collect()),
+            [only] if then != AfterCommit::Keep => self.bind(inode, [only.narrowed()].into_iter().collect()),
             _ => self.bind(inode, commit.bound.clone()),
         }
         if then != AfterCommit::Abandon {
@@ -248,20 +234,14 @@ impl Volume {
         });
         let grown_bytes = self.tree.totals.used_bytes().saturating_sub(used_bytes);
         self.quota_ledger.reduce_grant(inode, grown_bytes);
-        if then == AfterCommit::KeepBuffering {
-            self.room.spend_of_owner(inode, grown_bytes);
-            self.top_up_grant_to_buffer(inode);
-        } else {
-            let spent_bytes = self.room.settle_owner(inode, grown_bytes);
-            self.hold_idle_room(inode, spent_bytes);
-        }
+        let spent_bytes = self.room.settle_owner(inode, grown_bytes);
+        self.hold_idle_room(inode, spent_bytes);
         self.spend_preallocation(inode, self.tree.totals.retained_bytes.saturating_sub(retained_bytes));
         if matches!(then, AfterCommit::Release | AfterCommit::Cache) {
             self.unbind_emptied(inode, &commit.emptied);
         }
         match then {
-            AfterCommit::KeepBuffering if !Bug::PartialCommitEndsBuffering.is_on() => {}
-            AfterCommit::Keep | AfterCommit::KeepBuffering => self.record_unsynced(inode, Unsynced::Nothing),
+            AfterCommit::Keep => self.record_unsynced(inode, client, Unsynced::Nothing),
             AfterCommit::Release | AfterCommit::Abandon => {
                 self.take_mode(inode, client, then == AfterCommit::Abandon)
             }
@@ -309,20 +289,12 @@ impl Volume {
     /// Publishes chunks, and discards those that they replace.
     pub(super) fn bind(&mut self, inode: InodeId, bound: Layout) {
         let layout = &self.tree.inodes[&inode].layout;
+        // Within one generation a chunk never moves, so one that is named again is not replaced.
         let replaced = |run: &Run| {
             let old = layout.slice(run.indexes.clone());
             old.runs().iter().filter(|old| old.generation != run.generation).cloned().collect::<Vec<_>>()
         };
-        // A chunk that is named again in its generation is replaced only if its owner has moved it to one other chain.
-        let moved = bound.runs().iter().filter(|run| run.stripe.width() == 1).flat_map(|run| {
-            let old = layout.slice(run.indexes.clone()).runs().to_vec();
-            let renamed =
-                old.into_iter().filter(|old| old.generation == run.generation && old.stripe != run.stripe);
-            renamed.flat_map(|old| old.indexes.clone().map(move |index| (index, old.place(index))))
-        });
-        let moved = moved.take(MAX_MOVED_CHUNKS).filter(|&(index, old)| bound.place(index) != Some(old));
-        let moved = moved.map(|(index, old)| Run::single(index, old));
-        self.discard_replaced(inode, bound.runs().iter().flat_map(replaced).chain(moved).collect());
+        self.discard_replaced(inode, bound.runs().iter().flat_map(replaced).collect());
         if !bound.is_empty() {
             self.change(Change::Layout { inode, unbound: 0..0, bound });
         }
@@ -437,19 +409,14 @@ impl Volume {
         reserved: Option<Range<u64>>,
     ) -> Attempt {
         if let Some(Range { start, end }) = reserved {
-            let is_named = |&(reserved_end, holder): &(u64, ClientId)| {
-                holder == client && [start, reserved_end].contains(&end)
-            };
-            if !self.tree.reservations.get(&(inode, start)).is_some_and(is_named) {
+            if self.tree.reservations.get(&(inode, start)) != Some(&(end, client)) {
                 return Err(Error::Revoked.into());
             }
             self.change(Change::Reservation { inode, start, reservation: None });
-            if start < end {
-                if start > self.tree.file(inode)?.record.size {
-                    self.record_gap(inode, start);
-                }
-                self.grow(inode, end);
+            if start > self.tree.file(inode)?.record.size {
+                self.record_gap(inode, start);
             }
+            self.grow(inode, end);
             self.waiters.wake(inode);
         } else if self.tree.is_being_written(inode) && self.leases.owner(inode).is_none() {
             self.grow(inode, 0);

@@ -23,22 +23,11 @@ impl Adapter {
             self.files.change_bytes(InodeId(header.node), node, exposed, || allocate(None))?;
         } else {
             let zeroed = offset..end;
-            let unknown_end = self.sizes.lower_before_zeroing(&lock, extends.then_some(end))?;
-            let end_of_pages = end.next_multiple_of(rustix::param::page_size() as u64);
-            // The kernel would wait for that read, which could end only by failing, perhaps with `SIGBUS`. So this call fails
-            // instead, and its repetition finds the size lowered. A later check leaves a read less time to slip past.
-            let yield_to_read = |()| match unknown_end {
-                Some(size) if size < end_of_pages && self.files.is_reading_page(node, size) => {
-                    Err(Errno::INTR)
-                }
-                _ => Ok(()),
-            };
             if lock.needs_keeper(is_inside_a_page(offset) || is_inside_a_page(end)) {
                 keeper = Some(self.client.lease_keeper(InodeId(header.node)).errno()?);
             }
             let (inode, exposed) = (InodeId(header.node), self.files.exposed_by(node, zeroed.clone()));
-            self.files
-                .change_bytes(inode, node, exposed, || allocate(keeper.as_mut()).and_then(yield_to_read))?;
+            self.files.change_bytes(inode, node, exposed, || allocate(keeper.as_mut()))?;
             self.kept_pages.note_punch(InodeId(header.node), zeroed);
         }
         if extends {

@@ -51,17 +51,19 @@ impl Adapter {
                 flags: libc::O_DIRECT,
                 ..TransferIn::default()
             };
-            let read = |()| self.read_step(Part { header, transfer: piece }, &mut source, call, memory);
-            let step = self.write_back_aliases(node, &piece).and_then(read).and_then(|filled| {
-                let buffer = &filled.joined();
-                let write =
-                    || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
-                if buffer.is_empty() {
-                    Ok(0)
-                } else {
-                    call.interrupt.guard(write).errno().map(|()| buffer.len())
-                }
-            });
+            self.write_back_aliases(node, &piece);
+            let step = self.read_step(Part { header, transfer: piece }, &mut source, call, memory).and_then(
+                |filled| {
+                    let buffer = &filled.joined();
+                    let write =
+                        || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
+                    if buffer.is_empty() {
+                        Ok(0)
+                    } else {
+                        call.interrupt.guard(write).errno().map(|()| buffer.len())
+                    }
+                },
+            );
             match step {
                 Ok(length) => copied += length as u64,
                 Err(errno) if copied == 0 => return Err(errno),

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use catena_client::{Credit, Handle, InodeId, WriteKind, ZeroCopyBuffer};
-use catena_types::{Buffer, Lendable};
+use catena_types::Buffer;
 use rustix::io::{Errno, Result};
 
 use super::write::Joined;
@@ -108,7 +108,7 @@ impl<'work> Joining<'work> {
         let caller_waits = part.bytes().end > adapter.highest_size(node);
         let mut seen = self.look(caller_waits)?;
         while may_be_append
-            && matches!(seen, Seen::QueueFull { .. })
+            && matches!(seen, Seen::QueueFull)
             && began.elapsed() < MAX_WAIT_FOR_CALLER
             && !self.is_plain(part)?
         {
@@ -175,7 +175,7 @@ impl<'work> Joining<'work> {
         let Self { adapter, node, part, .. } = self;
         let is_submitted = matches!(seen, Seen::Submitted);
         adapter.await_queue(InodeId(part.header.node), || !self.call.interrupt.is_raised());
-        let mut followers = adapter.split.queue.gather(&part, seen.whole_until());
+        let mut followers = adapter.split.queue.gather(&part);
         if followers.is_empty() && is_submitted && !self.call.interrupt.is_raised() {
             return Ok(false);
         }
@@ -306,6 +306,6 @@ impl<'work> Joining<'work> {
                 .run_while(self.part.header, copy, may_wait)
                 .unwrap_or(Err(Errno::IO))?;
         }
-        Ok(ZeroCopyBuffer { bytes: buffer.freeze_lendable(), memory_bytes: Buffer::allocated_for(length) })
+        Ok(ZeroCopyBuffer { bytes: buffer.freeze(), memory_bytes: Buffer::allocated_for(length) })
     }
 }

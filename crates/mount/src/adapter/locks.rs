@@ -1,8 +1,6 @@
 //! `flock` and `fcntl` locks, which hold across hosts.
 
-use std::cell::LazyCell;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use catena_client::{Handle, InodeId, Interrupt, Lock, LockFamily, LockKind};
 use rustix::io::{Errno, Result};
@@ -14,9 +12,6 @@ use crate::workers::MAX_THREADS;
 
 /// Each waiter is a thread. Some must be left for the holder, or it could never unlock.
 const MAX_WAITERS: usize = MAX_THREADS / 2;
-/// Linux reports a cycle of processes at once, although another thread of one may yet release its lock. Waits are longer
-/// here, and such cycles common, so the other threads get this long.
-const MAX_WAIT_FOR_OTHER_THREADS: Duration = Duration::from_secs(30);
 /// How the kernel writes "to the end of the file, however long".
 const KERNEL_END: u64 = i64::MAX as u64;
 
@@ -42,8 +37,8 @@ impl Adapter {
             .any(|node| self.retrievals.await_queue(&self.device, node, &may_wait));
     }
 
-    pub(super) fn test_lock(&self, node: u64, request: LockIn) -> Result<FileLock> {
-        Ok(match self.client.test_lock(Handle(request.handle), self.parse(node, request)?).errno()? {
+    pub(super) fn test_lock(&self, request: LockIn) -> Result<FileLock> {
+        Ok(match self.client.test_lock(Handle(request.handle), parse(request)?).errno()? {
             Some(Lock { kind, pid, start, end, .. }) => {
                 let kind = if kind == LockKind::Read { libc::F_RDLCK } else { libc::F_WRLCK };
                 FileLock { start, end: end.min(KERNEL_END), kind, pid }
@@ -53,30 +48,22 @@ impl Adapter {
     }
 
     pub(super) fn lock(&self, node: u64, thread: u32, request: LockIn) -> Result<()> {
-        self.client.lock(Handle(request.handle), self.parse(node, request)?, false).errno()?;
+        self.client.lock(Handle(request.handle), parse(request)?, false).errno()?;
         self.carry_size(node, thread, request)
     }
 
     pub(super) fn await_lock(&self, node: u64, thread: u32, request: LockIn) -> Result<()> {
-        let lock = self.parse(node, request)?;
+        let lock = parse(request)?;
         let may_wait = self.lock_waiters.fetch_add(1, Relaxed) < MAX_WAITERS;
         // The request for an open file's lock looks the same, and any process that has the file can release such a lock.
-        let is_process = LazyCell::new(|| caller::system_call(thread) == Some(SystemCall::AwaitProcessLock));
-        let is_only_thread = LazyCell::new(|| caller::is_only_thread(thread));
-        let is_stuck = |waited| (waited >= MAX_WAIT_FOR_OTHER_THREADS || *is_only_thread) && *is_process;
-        let outcome = self.client.lock_as(is_stuck, Handle(request.handle), lock, may_wait).errno();
+        let is_sole_thread = || {
+            caller::is_only_thread(thread)
+                && caller::system_call(thread) == Some(SystemCall::AwaitProcessLock)
+        };
+        let outcome = self.client.lock_as(is_sole_thread, Handle(request.handle), lock, may_wait).errno();
         self.lock_waiters.fetch_sub(1, Relaxed);
         outcome.map_err(|errno| if errno == Errno::AGAIN { Errno::NOLCK } else { errno })?;
         self.carry_size(node, thread, request)
-    }
-
-    fn parse(&self, node: u64, request: LockIn) -> Result<Lock> {
-        let lock = parse(request)?;
-        Ok(Lock {
-            start: self.sizes.true_offset(node, lock.start)?,
-            end: self.sizes.true_offset(node, lock.end)?,
-            ..lock
-        })
     }
 
     /// An append takes its position from the kernel's size, so a lock carries the last holder's size to the next.

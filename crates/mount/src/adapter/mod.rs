@@ -7,7 +7,6 @@
 mod admission;
 mod allocate;
 mod attributes;
-mod bypass;
 mod copy;
 mod immutable;
 mod inherited;
@@ -23,7 +22,9 @@ mod page_reads;
 mod parents;
 mod permissions;
 mod read;
+#[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
+#[allow(dead_code, reason = "nothing settles yet")]
 mod settle;
 mod sizes;
 mod snapshots;
@@ -46,11 +47,8 @@ use self::moves::Mover;
 use self::own_files::OwnFiles;
 use self::parents::LastDirectories;
 use self::recovery::Leftovers;
-use self::sizes::{InodeLock, Sizes};
+use self::sizes::Sizes;
 use self::snapshots::Permits;
-pub use self::write::MIN_EARLY_REPLY_BYTES;
-use crate::bypass::mappings::Mappings;
-use crate::bypass::windows::Windows;
 use crate::calls::Call;
 use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, GETATTR_FH, InHeader, Rename2In, TransferIn,
@@ -87,8 +85,6 @@ pub struct Adapter {
     files: Arc<Files>,
     baselines: Arc<Baselines>,
     windows: ReadAheadWindows,
-    read_windows: Arc<Windows>,
-    pub mappings: Option<Arc<Mappings>>,
     approvals: Approvals,
     retries: Retries,
     lookup_runs: LookupRuns,
@@ -102,7 +98,7 @@ pub struct Adapter {
     pub write_backs: WriteBacks,
     kept_pages: KeptPages,
     own_files: OwnFiles,
-    pub retrievals: Retrievals,
+    retrievals: Retrievals,
     pub split: SplitCalls,
     lock_waiters: AtomicUsize,
     records: Records,
@@ -133,17 +129,15 @@ impl Adapter {
     pub fn new(
         client: Client,
         device: Arc<Device>,
-        mapped: MappedNodes,
         read_ahead: Option<ReadAheadSetting>,
         mapping_copy_bytes: usize,
         table: &RecoveryTable,
     ) -> anyhow::Result<Self> {
         let records = Records::open(table)?;
-        let files = Arc::new(Files::restore(device.clone(), &mapped, &records)?);
+        let files = Arc::new(Files::restore(device.clone(), &records)?);
         let (notified, holding, evicting) = (files.clone(), files.clone(), files.clone());
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
-        client
-            .on_held_write_back(move |inode, held, stalled| holding.drop_pages_outside(inode, held, stalled));
+        client.on_held_write_back(move |inode, held| holding.drop_pages_outside(inode, held));
         let baselines =
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
         let adapter = Self {
@@ -152,7 +146,7 @@ impl Adapter {
             sizes: Sizes::start(client.clone(), files.clone(), device.clone())?,
             mover: Arc::new(Mover::new(client.clone(), files.nodes())),
             device,
-            mapped: Arc::new(mapped),
+            mapped: Arc::new(MappedNodes::create()?),
             client,
             is_read_only: false,
             handles_to_sync: None,
@@ -161,8 +155,6 @@ impl Adapter {
             baselines: Arc::new(baselines),
             windows: ReadAheadWindows::restore(read_ahead, &records)?,
             approvals: Approvals::restore(&records)?,
-            read_windows: Arc::default(),
-            mappings: None,
             retries: Retries::default(),
             lookup_runs: LookupRuns::default(),
             permits: Permits::default(),
@@ -201,7 +193,7 @@ impl Adapter {
         if let Some(answer) = self.answer_for_own_file(&request) {
             return Ok(Some(Answer::Small(answer)));
         }
-        if let Some(answer) = self.answer_own_call(&request) {
+        if let Some(answer) = self.answer_own_call(request.header) {
             return answer.map(|answer| Some(Answer::Small(answer)));
         }
         let node = request.header.node;
@@ -229,15 +221,7 @@ impl Adapter {
             _ => {}
         }
         Ok(Some(match header.opcode {
-            opcode::READ => {
-                let read: TransferIn = arguments.take()?;
-                if let Some(window) = self.window_named_by(&read) {
-                    return self
-                        .answer_mail(header, &read, &window, &call.interrupt, reply_early)
-                        .map(|()| None);
-                }
-                self.answer_read(node, header, read, call, memory)?
-            }
+            opcode::READ => self.answer_read(node, header, arguments.take()?, call, memory)?,
             opcode::WRITE => {
                 let transfer: TransferIn = arguments.take()?;
                 let reply = || reply_early(WriteOut { size: transfer.size, _pad: 0 }.as_bytes());
@@ -274,14 +258,7 @@ impl Adapter {
                 }
             }
             opcode::LOOKUP => Answer::Small(self.lookup(header, node, arguments.name()?)?),
-            opcode::GETATTR if arguments.take::<u32>()? & GETATTR_FH == 0 => {
-                Answer::Small(self.getattr(node, header, None)?)
-            }
-            opcode::GETATTR => {
-                let lock = self.sizes.held_by(node, header)?;
-                reply_early(&self.getattr(node, header, Some(&lock))?);
-                return Ok(None);
-            }
+            opcode::GETATTR => Answer::Small(self.getattr(node, header, arguments.take()?)?),
             opcode::MKDIR => Answer::Small(self.mkdir(header, node, arguments.take()?, arguments.name()?)?),
             opcode::RENAME => {
                 let request = Rename2In { new_parent: arguments.take()?, ..Rename2In::default() };
@@ -324,18 +301,15 @@ impl Adapter {
         self.leftovers.release_handles(inode);
     }
 
-    /// The lock of a `seeker` must be kept until the answer has left, or its sleeping thread would seem to have returned.
-    fn getattr(&self, node: u64, header: InHeader, seeker: Option<&InodeLock>) -> Result<Vec<u8>> {
+    fn getattr(&self, node: u64, header: InHeader, flags: u32) -> Result<Vec<u8>> {
         let (client, inode) = (&self.client, InodeId(header.node));
         let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
         self.check_parent(node, header)?;
-        let found = seeker.map_or_else(
-            || self.sizes.stat(node, || self.is_opening(header)),
-            |lock| self.sizes.seek(lock, header),
-        )?;
+        let found =
+            if flags & GETATTR_FH == 0 { self.sizes.stat(node)? } else { self.sizes.seek(node, header)? };
         let parent = if was_just_found { None } else { self.correct_parent(node, header, &found)? };
         // A request that names a handle is for the size alone.
-        if seeker.is_none() {
+        if flags & GETATTR_FH == 0 {
             self.apply_access(node, header, &found)?;
         } else {
             self.nodes.access(node, |kernel| kernel.note_reply(Access::of(&found)));
@@ -386,10 +360,10 @@ impl Adapter {
             }
             opcode::RELEASE | opcode::RELEASEDIR => self.release(node, Handle(arguments.take()?)).map(encode),
 
-            opcode::GETLK => self.test_lock(node, arguments.take()?).map(encode),
+            opcode::GETLK => self.test_lock(arguments.take()?).map(encode),
             opcode::SETLK => self.lock(node, header.pid, arguments.take()?).map(encode),
             opcode::SETLKW => self.await_lock(node, header.pid, arguments.take()?).map(encode),
-            opcode::IOCTL => self.answer_ioctl(header, arguments),
+            opcode::IOCTL => self.ioctl(header, arguments),
             // The kernel falls back on something else, and does not ask again.
             _ => Err(Errno::NOSYS),
         }

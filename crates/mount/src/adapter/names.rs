@@ -138,20 +138,13 @@ impl Adapter {
     ) -> Result<Vec<u8>> {
         let dentry = self.nodes.dentry(parent, name);
         let found = find(&dentry).errno()?;
-        self.reply_with_entry(header, &dentry, found, None)
+        Ok(self.reply_with_entry(header, &dentry, found))
     }
 
-    /// `follower` is the handle of a `CREATE`, if that can read.
-    fn reply_with_entry(
-        &self,
-        header: InHeader,
-        dentry: &Dentry,
-        mut attributes: Attributes,
-        follower: Option<Handle>,
-    ) -> Result<Vec<u8>> {
+    fn reply_with_entry(&self, header: InHeader, dentry: &Dentry, mut attributes: Attributes) -> Vec<u8> {
         let Attributes { inode, kind, .. } = attributes;
         if self.client.is_immutable(inode) {
-            return Ok(self.view_entry_reply(dentry.parent, attributes));
+            return self.view_entry_reply(dentry.parent, attributes);
         }
         let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
         let node = match kind {
@@ -164,19 +157,11 @@ impl Adapter {
             _ if thread.is_some() && self.may_hide_lost_rename(header, dentry, inode) => {
                 self.nodes.stand_in()
             }
-            Kind::File if matches!(header.opcode, opcode::CREATE | opcode::MKNOD) => {
-                self.sizes.select_created(header, dentry, &mut attributes, |node| {
-                    self.client.follow_size(follower?).ok()?;
-                    self.files.list(node).ok()?;
-                    self.client.size(inode).ok()
-                })?
-            }
-            Kind::File if header.opcode == opcode::LINK => self.files.select_node(&mut attributes, dentry),
             Kind::File => {
-                if attributes.links > 1 {
+                if attributes.links > 1 && thread.is_some() {
                     self.sizes.avoid_voiding(inode);
                 }
-                self.sizes.select_found(dentry, &mut attributes)?
+                self.files.select_node(&mut attributes, dentry)
             }
             _ => self.nodes.select_node(&attributes, dentry),
         };
@@ -184,7 +169,7 @@ impl Adapter {
             opcode::LINK => self.nodes.replace_owners(node, &attributes),
             _ => self.apply_owners(node, header, &attributes),
         }
-        Ok(entry_reply(node, attributes))
+        entry_reply(node, attributes)
     }
 
     /// The kernel has just found no such name. It checks no permission on a file that it takes for new, and applies the
@@ -199,7 +184,7 @@ impl Adapter {
     ) -> Result<Vec<u8>> {
         let (dentry, options) = (self.nodes.dentry(parent, name), self.open_options(request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
-        let (attributes, open) = loop {
+        let (mut attributes, open) = loop {
             match self.client.create(dentry.parent, name, creator(header, request.mode), only_new).errno() {
                 Ok((attributes, handle)) => break (attributes, opened(handle)),
                 Err(Errno::EXIST) if !options.exclusive => {}
@@ -216,13 +201,13 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        let handle = Handle(open.handle);
-        let entry = self.admit_if_writing(attributes.inode.0, header, handle, request.flags).and_then(|()| {
-            self.reply_with_entry(header, &dentry, attributes, follows(request.flags).then_some(handle))
-        });
-        // `EINTR` would say that nothing has changed.
-        let entry = entry.inspect_err(|_| drop(self.client.release(handle))).map_err(|_| Errno::IO)?;
-        Ok([entry, encode(open)].concat())
+        if follows(request.flags)
+            && self.client.follow_size(Handle(open.handle)).is_ok()
+            && let Ok(size) = self.client.size(attributes.inode)
+        {
+            attributes.size = size;
+        }
+        Ok([self.reply_with_entry(header, &dentry, attributes), encode(open)].concat())
     }
 
     pub(super) fn remove(&self, header: InHeader, parent: u64, name: &[u8], directory: bool) -> Result<()> {

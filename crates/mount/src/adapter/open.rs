@@ -26,30 +26,10 @@ impl Adapter {
         let open = self.open(inode, request)?;
         let handle = Handle(open.handle);
         let follow = |()| if follows(request.flags) { self.sizes.follow(inode, handle) } else { Ok(()) };
-        let admit = |()| self.admit_if_writing(node, header, handle, request.flags);
-        self.sizes
-            .admit_open(node)
-            .and_then(admit)
-            .and_then(follow)
-            .inspect_err(|_| drop(self.client.release(handle)))?;
+        self.sizes.admit_open(node).and_then(follow).inspect_err(|_| drop(self.client.release(handle)))?;
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);
         Ok(open)
-    }
-
-    pub(super) fn admit_if_writing(
-        &self,
-        node: u64,
-        header: InHeader,
-        handle: Handle,
-        flags: i32,
-    ) -> Result<()> {
-        match (flags & libc::O_ACCMODE, flags & libc::O_APPEND) {
-            (libc::O_RDONLY, _) => {}
-            (_, 0) => self.sizes.admit_writer(node),
-            _ => self.sizes.admit_appender(node, handle, header.pid)?,
-        }
-        Ok(())
     }
 
     pub(super) fn open(&self, inode: InodeId, request: OpenIn) -> Result<OpenOut> {
@@ -81,11 +61,9 @@ impl Adapter {
         let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
         if !self.client.is_open_for_writing(inode) {
             self.check_kept_pages(Check::ClosedFile(inode));
-            self.files.read_buffers.submissions.forget(inode);
         }
         self.baselines.free_unless(inode, || self.client.is_open_for_writing(inode));
         self.mapped.remove_unless(&self.nodes.all(inode), || self.client.is_open(inode));
-        self.sizes.unfollow(inode, handle);
         outcome
     }
 }

@@ -1,12 +1,12 @@
 //! Serves the reads that fill the kernel's pages, for mappings, `sendfile` and `splice`.
 
-use catena_client::{Handle, Interrupt, PageLease, ReadKind};
+use catena_client::{Handle, Interrupt, ReadKind};
 use rustix::io::Result;
 
 use super::sizes::PageFit;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{InHeader, TransferIn};
-use crate::fuse::caller;
+use crate::fuse::caller::{self, SystemCall};
 use crate::memory::ReadData;
 
 impl Adapter {
@@ -29,15 +29,16 @@ impl Adapter {
         request: TransferIn,
         interrupt: Interrupt,
         mut read: impl FnMut(ReadKind) -> Result<ReadData>,
-    ) -> Result<(ReadData, Option<PageLease>)> {
+    ) -> Result<ReadData> {
         let (handle, length) = (Handle(request.handle), request.size as usize);
         let (inode, bytes) =
             (self.nodes.inode(node), request.offset..request.offset.saturating_add(length as u64));
         if self.is_one_page_view(inode)? {
-            return Ok((read(ReadKind::PageCache)?, None));
+            return read(ReadKind::PageCache);
         }
-        let _pin = self.sizes.pin(node)?;
         let mut fit = PageFit::new(&self.sizes, node, bytes.clone());
+        let call = move || caller::system_call(header.pid);
+        let may_be_fault = || self.inspections.run(header, call) != Some(SystemCall::Splice);
         self.kept_pages.note_page_read(inode, node, bytes.clone());
         self.windows.note_page_read(node, bytes.clone());
         let mut lease = self.client.page_lease(handle).errno()?;
@@ -53,7 +54,7 @@ impl Adapter {
                 }
                 self.note_mapped(node);
                 let filled = read(ReadKind::PageCache)?;
-                Ok(fit.end(&filled)?.then_some(filled))
+                Ok(fit.end(filled.length() as u64, may_be_fault)?.then_some(filled))
             })?;
             // Drops no longer go around this read, so one that begins after this check drops these pages too.
             if let Some(filled) = filled.filter(|_| lease.holds()) {
@@ -62,9 +63,7 @@ impl Adapter {
         };
         if self.client.is_open_for_writing(inode) {
             self.baselines.record(inode, node, request.offset, &filled.joined());
-            self.files.read_buffers.submissions.note_mapper(inode, header);
         }
-        lease.record_user(header.pid, request.offset, caller::watch_progress(header.pid));
-        Ok((filled, Some(lease)))
+        Ok(filled)
     }
 }

@@ -96,11 +96,6 @@ impl Adapter {
         self.inspections.run(header, inspect) != Some(false)
     }
 
-    /// Such a caller needs a directory's attributes only for the kernel's check of permissions.
-    pub(super) fn is_opening(&self, header: InHeader) -> bool {
-        self.inspections.run(header, move || caller::system_call(header.pid)) == Some(SystemCall::Open)
-    }
-
     pub(super) fn may_be_renaming(&self, header: InHeader) -> bool {
         let is_plain_call = move || {
             Some(

@@ -24,7 +24,7 @@ impl Adapter {
             return Ok(Answer::Read { filled, _listed: None });
         }
         self.sizes.follow(InodeId(header.node), Handle(request.handle))?;
-        self.write_back_aliases(node, &request)?;
+        self.write_back_aliases(node, &request);
         let mut listed = self.files.read_buffers.begin(header);
         let filled = self.read_part(Part { header, transfer: request }, call, memory)?;
         let bytes = request.offset..request.offset.saturating_add(filled.length() as u64);
@@ -36,10 +36,10 @@ impl Adapter {
     }
 
     /// Call before a direct read.
-    pub(super) fn write_back_aliases(&self, node: u64, read: &TransferIn) -> Result<()> {
+    pub(super) fn write_back_aliases(&self, node: u64, read: &TransferIn) {
         let (inode, bytes) =
             (self.nodes.inode(node), read.offset..read.offset.saturating_add(read.size.into()));
-        self.files.write_back_aliases(inode, node, bytes, || self.client.is_open_for_writing(inode))
+        self.files.write_back_aliases(inode, node, bytes, || self.client.is_open_for_writing(inode));
     }
 
     fn read(
@@ -56,8 +56,6 @@ impl Adapter {
             let fill = || self.client.read_parts(handle, request.offset, length, read_kind).errno();
             memory.read(length, call, fill)
         };
-        let filled;
-        (filled, call.page_lease) = self.read_pages(node, header, request, interrupt, read)?;
-        Ok(filled)
+        self.read_pages(node, header, request, interrupt, read)
     }
 }

@@ -58,7 +58,6 @@ impl Adapter {
 
     /// Saves the state that a crash would lose. No request may be in progress, and no [raise](Self::stop_raises).
     pub fn hand_over(&self) -> anyhow::Result<HandedOver> {
-        self.sizes.heed_supervisor();
         self.records.check_complete()?;
         let mut records = self.baselines.hand_over()?;
         records.extend(self.approvals.hand_over(&self.records)?);
@@ -68,19 +67,7 @@ impl Adapter {
 
     /// Call after [`Self::hand_over`], before any lease goes back.
     pub fn drop_last_pages(&self) {
-        self.read_windows.revoke_all();
-        self.mappings.iter().for_each(|it| it.revoke_all());
         self.mapped.drop_pages(&self.device, |node| self.client.may_have_pages(self.nodes.inode(node)));
-    }
-
-    /// Call after a crash over io_uring. A write-back that was being copied has left no trace, and has failed with `EINTR` or
-    /// `EAGAIN`. A program that repeats its sync after such an error must not see it succeed.
-    pub fn doubt_write_backs(&self) {
-        for (handle, inode, options) in self.client.open_handles() {
-            if options.write && !self.files.nodes_with_pages(inode).is_empty() {
-                let _ = self.client.fail_interrupted_write_back(handle);
-            }
-        }
     }
 
     /// Starts the work that waits for requests to be served, and so must not hold up the start.

@@ -3,24 +3,17 @@
 use std::time::Duration;
 
 use catena_client::{Attributes, Kind};
-use rustix::io::{Errno, Result};
+use rustix::io::Result;
 
 use super::{Adapter, encode};
-use crate::fuse::Request;
-use crate::fuse::abi::{Attr, AttrOut, opcode};
-use crate::fuse::followed_nodes::HOLD_XATTR;
-use crate::fuse::own_calls::{is_opening, note_request};
+use crate::fuse::abi::{Attr, AttrOut, InHeader, opcode};
+use crate::fuse::own_calls::is_opening;
 use crate::kernel::nodes::ROOT_NODE;
 
 impl Adapter {
-    /// `None` unless the request comes from one of the mount's own calls. Only the supervisor's may wait for the cluster.
-    pub(super) fn answer_own_call(&self, request: &Request) -> Option<Result<Vec<u8>>> {
-        let (mut arguments, request) = (request.arguments.clone(), request.header);
-        if request.opcode == opcode::REMOVEXATTR && arguments.name() == Ok(HOLD_XATTR.as_bytes()) {
-            return Some(self.sizes.deflate(request.node, request).and(Err(Errno::NODATA)));
-        }
+    /// `None` unless the request comes from one of the mount's own calls. Those must not wait for the cluster.
+    pub(super) fn answer_own_call(&self, request: InHeader) -> Option<Result<Vec<u8>>> {
         if (request.opcode, request.node) == (opcode::GETATTR, ROOT_NODE) && is_opening(request.pid) {
-            note_request(request.unique);
             // The kernel now uses nothing of the reply but its kind, and root needs no permission.
             self.device.drop_attributes(ROOT_NODE);
             let attr = Attr { mode: Kind::Directory.mode_bits(), ..Attr::default() };

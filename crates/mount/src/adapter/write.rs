@@ -8,15 +8,13 @@ use rustix::io::{Errno, Result};
 
 use super::{AMBIGUOUS, Adapter, ToErrno, is_write_back};
 use crate::fuse::abi::{self, InHeader, TransferIn};
-use crate::fuse::caller;
 use crate::fuse::own_calls::remembered_size;
-use crate::kernel::file::INFLATED_SIZE;
 use crate::kernel::refusals::{Place, Repetition, WriteId, decide};
 use crate::kernel::write_kind::Received;
 use crate::split::Part;
 
 /// After an early reply the writer's next request wakes another thread, which costs more than a small copy.
-pub const MIN_EARLY_REPLY_BYTES: usize = 1 << 20;
+const MIN_EARLY_REPLY_BYTES: usize = 1 << 20;
 
 /// Whether a write is a step of a split call, and if so its kind, if that is known already.
 #[derive(Clone, Copy, PartialEq)]
@@ -37,8 +35,7 @@ impl Adapter {
         reply: &dyn Fn(),
     ) -> Result<()> {
         if is_write_back(&request) {
-            let write_back =
-                || self.write_back(header.unique, node, Handle(request.handle), request.offset, bytes);
+            let write_back = || self.write_back(node, Handle(request.handle), request.offset, bytes);
             return self.files.count_write_back(node, write_back).map(|()| reply());
         }
         self.write_joined(node, &Part { header, transfer: request }, bytes, zero_copy, Joined::No, reply)
@@ -75,7 +72,6 @@ impl Adapter {
         let accepted = || {
             if bytes.len() >= MIN_EARLY_REPLY_BYTES
                 && self.files.nodes_with_pages(inode).is_empty()
-                && !(write.has_o_append() && self.sizes.may_be_inflated(node))
                 && !self.is_inherited(node, Handle(request.handle))
             {
                 answer();
@@ -86,35 +82,16 @@ impl Adapter {
             accepted: Some(&accepted),
             zero_copy,
             ends_with_sync: request.flags & libc::O_DSYNC != 0,
-            has_o_append: write.has_o_append(),
         };
         let changed = self.files.exposed_by(node, request.offset..if may_be_append { u64::MAX } else { end });
-        let catch_up = |may_have_moved| {
-            if may_have_moved && self.client.take_size_notice(inode) {
-                // The bytes are stored, so a failure is not the write's.
-                let size =
-                    || self.client.size_to_follow(inode).map_or_else(|| self.sizes.size_if_heard(inode), Ok);
-                let _ = self.sizes.raise(node, true, &size);
-            }
-        };
-        let store = || self.store(node, write, may_be_append, known_kind, options);
-        let outcome = self.files.change_bytes(inode, node, changed, store).map(catch_up);
-        let may_precede_append = match outcome {
-            Err(AMBIGUOUS) if request.offset >= INFLATED_SIZE => true,
-            _ => write.has_o_append() && request.offset < INFLATED_SIZE,
-        };
-        if may_precede_append && self.sizes.may_be_inflated(node) {
-            let has_lock = joined == Joined::No && !is_answered.get() && write.has_lock(&self.inspections);
-            if !has_lock || self.sizes.deflate(node, header).is_err() {
-                self.sizes.adjust_soon(node);
-            }
-        }
-        outcome
+        self.files
+            .change_bytes(inode, node, changed, || {
+                self.store(node, write, may_be_append, known_kind, options)
+            })
             .map(|()| answer())
             .inspect_err(|_| _ = self.sizes.change(node, |it| it.fail_write(header.unique)))
     }
 
-    /// Returns whether the bytes went to the file's end, which need not be at their offset.
     fn store(
         &self,
         node: u64,
@@ -122,7 +99,7 @@ impl Adapter {
         may_be_append: bool,
         known_kind: Option<WriteKind>,
         options: WriteOptions,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let Received { header, request, bytes, .. } = write;
         let (handle, offset) = (Handle(request.handle), request.offset);
         if offset > catena_types::MAX_FILE_BYTES {
@@ -132,21 +109,8 @@ impl Adapter {
             self.client.clear_set_id_bits(InodeId(header.node)).errno()?;
         }
         let kind = LazyCell::new(|| known_kind.unwrap_or_else(|| self.classify(node, write)));
-        // A log's append is stored even if it has got past the supervisor's lock in a fault, since few writers repeat one.
-        if may_be_append
-            && self.is_inflated(node, offset)?
-            && !(write.has_o_append() && self.client.is_appender(handle))
-            && *kind == WriteKind::Append
-            && !write.names_offset(&self.inspections)
-        {
-            return self.sizes.keep_exact(node, handle).and(Err(AMBIGUOUS));
-        }
-        let is_at_end = Cell::new(false);
-        let write_kind = &|| {
-            is_at_end.set(*kind == WriteKind::Append);
-            *kind
-        };
-        let position = KernelOffset { offset, expected_size: may_be_append.then_some(offset), write_kind };
+        let position =
+            KernelOffset { offset, expected_size: may_be_append.then_some(offset), write_kind: &|| *kind };
         match self.client.write_for_kernel(handle, position, bytes, options).errno() {
             Err(Errno::AGAIN) => return self.refuse(node, write).and(Err(AMBIGUOUS)),
             outcome => outcome?,
@@ -154,7 +118,7 @@ impl Adapter {
         if options.ends_with_sync {
             self.client.sync_own_writes(handle).errno()?;
         }
-        self.finish_inherited(node, handle).map(|()| is_at_end.get())
+        self.finish_inherited(node, handle)
     }
 
     /// Runs only if the kind makes a difference, since it may have to inspect the caller, and to ask the kernel for its size.
@@ -165,15 +129,9 @@ impl Adapter {
         if !write.caller_waits && may_be_at_size {
             self.sizes.adjust_soon(node);
         }
-        // A ring's entry may be gone or be another write's, so its append must also be where the kernel puts appends.
-        let is_certain = || {
-            offset == self.sizes.look(node, |it| it.high())
-                || !(caller::is_io_uring_worker(header.pid)
-                    || caller::waits_in_asynchronous_write(header.pid))
-        };
         let is_at_size = match seen {
             WriteKind::Offset => return seen,
-            WriteKind::Append if write.caller_waits && is_certain() => return seen,
+            WriteKind::Append if write.caller_waits => return seen,
             _ => (is_exact && may_be_at_size) || remembered_size(node).ok().is_none_or(|size| size == offset),
         };
         let id = identify(write);
@@ -186,21 +144,10 @@ impl Adapter {
             (false, true) => Place::AtPassedSize,
             (false, false) => Place::Elsewhere,
         };
-        if seen == WriteKind::Unknown
-            && place != Place::Elsewhere
-            && self.is_inflated(node, offset) == Ok(true)
-        {
-            return WriteKind::Append;
-        }
         if (place, seen) == (Place::AtPassedSize, WriteKind::Unknown) {
             self.sizes.forget_passed_soon(node);
         }
         decide(place, seen, repetition)
-    }
-
-    fn is_inflated(&self, node: u64, offset: u64) -> Result<bool> {
-        let size = || self.client.published_attributes(self.nodes.inode(node)).map(|it| it.size);
-        Ok(offset >= INFLATED_SIZE && size().errno()? < INFLATED_SIZE)
     }
 
     fn refuse(&self, node: u64, write: Received) -> Result<()> {

@@ -21,14 +21,7 @@ const MAX_HOLD_FOR_LEASE: Duration = Duration::from_secs(1);
 
 impl Adapter {
     /// Writes the bytes that mappings have changed in `pages`, and no others.
-    pub(super) fn write_back(
-        &self,
-        request: u64,
-        node: u64,
-        handle: Handle,
-        offset: u64,
-        pages: &[u8],
-    ) -> Result<()> {
+    pub(super) fn write_back(&self, node: u64, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
         let inode = self.nodes.inode(node);
         self.files.read_buffers.note_write_back();
         self.kept_pages.note_write_back(inode, node, offset..offset.saturating_add(pages.len() as u64));
@@ -39,7 +32,6 @@ impl Adapter {
         if pages.len() <= page_size() && self.hold_for_reads(inode) {
             self.retrievals.refresh(&self.device, node, offset, &mut pages, |it| self.own_files.wait(&it));
         }
-        self.files.read_buffers.submissions.note_write_back(inode, request);
         if is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
             let mut pieces = pages.chunks(PIPE_BYTES).zip((0..).step_by(PIPE_BYTES));
             pieces.try_for_each(|(piece, start)| {

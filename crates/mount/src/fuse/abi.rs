@@ -67,7 +67,6 @@ pub mod capability {
     pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
     pub const INIT_EXT: u64 = 1 << 30;
     pub const DIRECT_IO_ALLOW_MMAP: u64 = 1 << 36;
-    pub const OVER_IO_URING: u64 = 1 << 41;
 }
 
 /// In the flags with which a `GETATTR` begins: it is for an open file. That of `lseek` is, and that of `fstat` is not.
@@ -165,7 +164,7 @@ structures! {
         source: u64, source_offset: u64, target_node: u64, target: u64, target_offset: u64, length: u64,
         _flags: u64,
     }
-    IoctlIn = 32 { handle: u64, _flags: u32, command: u32, _address: u64, in_size: u32, _out_size: u32 }
+    IoctlIn = 32 { _handle: u64, _flags: u32, command: u32, _address: u64, in_size: u32, _out_size: u32 }
     IoctlOut = 16 { _result: i32, _unused: [u32; 3] }
 
     FileLock = 24 { start: u64, end: u64, kind: i32, pid: u32 }

@@ -122,19 +122,13 @@ fn hold_namespace() -> std::io::Result<()> {
     Ok(())
 }
 
-/// Answers `DESTROY` if no serving process does: it may be frozen, or be waiting for the cluster after a crash. Over
-/// io_uring only a serving process can receive it, so this calls `abort`.
-pub fn keep_answering_destroy(
-    device: &Arc<Device>,
-    abort: impl Fn() + Send + 'static,
-) -> std::io::Result<()> {
+/// Answers `DESTROY` if no serving process does: it may be frozen, or be waiting for the cluster after a crash.
+pub fn keep_answering_destroy(device: &Arc<Device>) -> std::io::Result<()> {
     let device = Arc::downgrade(device);
     let repeat = move || {
         let mut is_unmounted = false;
         while let Some(device) = device.upgrade() {
-            if is_unmounted && device.has_rings() {
-                abort();
-            } else if is_unmounted {
+            if is_unmounted {
                 refuse_requests(&device);
             }
             // The kernel stops finding the root just before it sends `DESTROY`. No file is open by then.

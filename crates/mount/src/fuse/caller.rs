@@ -16,8 +16,7 @@ use catena_client::Owners;
 use rustix::thread::CapabilitySet;
 
 use super::abi::InHeader;
-use super::caller_memory::{CallerWrite, Source, Submission};
-use super::compat::RawCall;
+use super::caller_memory::{CallerWrite, Source};
 use super::thread_state::{ProcessorUse, ThreadState};
 
 /// The processor time that a thread may use between sending a request and sleeping. It takes microseconds, but a
@@ -26,8 +25,8 @@ const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
 /// The pause between two looks at a thread starts here, and grows by a quarter each time.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// Far longer than a thread takes to act on an answer.
-const AMPLE_RUN_TIME: Duration = Duration::from_micros(500);
+/// No call of a 64-bit process has this number.
+const PWRITEV2_OF_32_BITS: libc::c_long = if cfg!(target_arch = "x86_64") { 379 } else { 393 };
 /// About 7 ms of pauses.
 const BRIEF_POLLS: usize = 20;
 
@@ -94,11 +93,6 @@ fn stat_field(thread: u32, index: usize) -> Option<u64> {
     read(thread, "stat").ok()?.rsplit_once(')')?.1.split_whitespace().nth(index)?.parse().ok()
 }
 
-/// The core on which the thread last ran.
-pub fn core(thread: u32) -> Option<usize> {
-    stat_field(thread, 36).map(|core| core as usize)
-}
-
 /// Whether the thread belongs to this process.
 pub fn is_own_thread(thread: u32) -> bool {
     std::fs::exists(format!("/proc/self/task/{thread}")).unwrap_or(false)
@@ -131,88 +125,20 @@ pub fn waits_in_asynchronous_write(thread: u32) -> bool {
     read(thread, "wchan").is_ok_and(|function| function.contains("fuse_direct_IO"))
 }
 
-/// False also if the kernel does not show that.
-pub fn awaits_page(thread: u32) -> bool {
-    read(thread, "wchan").is_ok_and(|function| function.contains("folio"))
-}
-
-/// The numbers of the inodes on which killed threads are blocked in a call that may be waiting for the inode lock.
-pub fn files_awaited_by_the_killed() -> Vec<u64> {
-    let threads_in = |path: PathBuf| {
-        let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok())
-    };
-    let file_of = |thread| {
-        let descriptor = RawCall::parse(&read(thread, "syscall").ok()?)?.arguments[0];
-        let about = read(thread, &format!("fdinfo/{descriptor}")).ok()?;
-        about.lines().find_map(|line| line.strip_prefix("ino:")?.trim().parse().ok())
-    };
-    let killed = threads_in("/proc".into()).filter(|&process| is_dying(process));
-    let threads = killed.flat_map(|process| threads_in(directory(process).join("task")));
-    threads
-        .filter(|&it| ThreadState::of(&directory(it)) == ThreadState::Blocked)
-        .filter_map(file_of)
-        .collect()
-}
-
 /// Whether the thread has a core, or waits for one.
 pub fn is_runnable(thread: u32) -> bool {
     ThreadState::of(&directory(thread)) == ThreadState::Runnable
 }
 
-/// Whether the thread may be between pinning the buffer of an asynchronous read and sending its request.
-pub fn may_be_pinning(thread: u32) -> bool {
-    let call = read(thread, "syscall").ok().and_then(|line| RawCall::parse(&line));
-    let call = call.filter(|call| !call.may_have_32_bits() && !is_io_uring_worker(thread));
-    // A thread also sleeps in `io_uring_enter` to wait for completions.
-    let awaits_work = || {
-        ThreadState::of(&directory(thread)) == ThreadState::Asleep
-            && read(thread, "wchan")
-                .is_ok_and(|function| function.starts_with("io_") || function.contains("io_uring_enter"))
-    };
-    matches!(call.map(interpret), None | Some(SystemCall::IoSubmit(_) | SystemCall::OnRing)) && !awaits_work()
-}
-
-/// The process that a thread belongs to.
-pub fn process_of(thread: u32) -> Option<u32> {
-    read_whole(thread, "status")?.lines().find_map(|line| line.strip_prefix("Tgid:\t"))?.parse().ok()
-}
-
-/// The result is true for as long as [`await_progress`] would wait, if that began with the result's first call.
-pub fn watch_progress(thread: u32) -> impl FnMut() -> bool {
-    let mut first = None;
-    move || {
-        is_runnable(thread)
-            && run_time(thread).is_some_and(|time| time <= *first.get_or_insert(time) + AMPLE_RUN_TIME)
-    }
-}
-
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
 /// far longer than that takes. A thread that waits for a core is waited for, however long that takes.
 pub fn await_progress(thread: u32) {
-    let (mut is_waiting, mut pause) = (watch_progress(thread), AMPLE_RUN_TIME);
-    while is_waiting() {
+    const AMPLE: Duration = Duration::from_micros(500);
+    let Some(first) = run_time(thread) else { return };
+    let mut pause = AMPLE;
+    while is_runnable(thread) && run_time(thread).is_some_and(|time| time <= first + AMPLE) {
         std::thread::sleep(pause);
         pause = MAX_POLL_INTERVAL.min(pause + pause / 4);
-    }
-}
-
-/// Whether the thread may be inside a call that never sleeps of its own accord. A frozen thread looks blocked, but is in none.
-pub fn is_under_way(thread: u32) -> bool {
-    match ThreadState::of(&directory(thread)) {
-        ThreadState::Runnable => true,
-        ThreadState::Blocked => {
-            read(thread, "wchan").is_ok_and(|function| !function.contains("refrigerator"))
-        }
-        ThreadState::Asleep => false,
-    }
-}
-
-/// Returns once the thread has left any such call that it is in now, or `is_wanted` is false.
-pub fn await_end_of_call(thread: u32, is_wanted: impl Fn() -> bool) {
-    let limit = run_time(thread).map(|first| first + MAX_RUN_TIME_BEFORE_SLEEP);
-    while is_wanted() && is_under_way(thread) && run_time(thread) <= limit {
-        std::thread::sleep(MAX_POLL_INTERVAL);
     }
 }
 
@@ -247,7 +173,7 @@ impl AnsweredCall {
                 let is_other_call = |line: String| {
                     line.starts_with('-')
                         || matches!(
-                            RawCall::parse(&line).filter(|call| !call.may_have_32_bits()).map(interpret),
+                            parse_call(&line),
                             Some(SystemCall::Write(_) | SystemCall::Read { .. } | SystemCall::Splice)
                         )
                 };
@@ -270,7 +196,10 @@ pub enum SystemCall {
         offset: Option<u64>,
         buffer: Source,
     },
-    IoSubmit(Submission),
+    IoSubmit {
+        list_address: u64,
+        count: u64,
+    },
     /// `io_destroy`, `io_uring_enter` or `execve`, in which a thread can wait for a ring that is not mapped.
     OnRing,
     /// It is in no call, and goes on running.
@@ -288,8 +217,6 @@ pub enum SystemCall {
     Splice,
     /// `open` with `O_CREAT`.
     Create,
-    /// Any other `open`.
-    Open,
     /// `fcntl` with `F_SETLKW`.
     AwaitProcessLock,
     Other,
@@ -301,31 +228,23 @@ pub enum SystemCall {
 /// way to sleep. If it goes on computing, it left the request to finish by itself. One that gets no core is waited for,
 /// so call this only in an inspection.
 pub fn system_call(thread: u32) -> Option<SystemCall> {
-    match poll_system_call(thread, usize::MAX, |call| Poll::Ready(call.to_native(thread))) {
+    match poll_system_call(thread, usize::MAX) {
         Poll::Ready(call) => call,
         Poll::Pending => None,
     }
 }
 
-/// As [`system_call`], but waits neither for a thread that gets no core, nor for its memory.
+/// As [`system_call`], but does not wait for a thread that gets no core.
 pub fn system_call_if_prompt(thread: u32) -> Poll<Option<SystemCall>> {
-    let if_native = |call: RawCall| if call.may_have_32_bits() { Poll::Pending } else { Poll::Ready(call) };
-    poll_system_call(thread, BRIEF_POLLS, if_native)
+    poll_system_call(thread, BRIEF_POLLS)
 }
 
-fn poll_system_call(
-    thread: u32,
-    polls: usize,
-    to_native: impl Fn(RawCall) -> Poll<RawCall>,
-) -> Poll<Option<SystemCall>> {
+fn poll_system_call(thread: u32, polls: usize) -> Poll<Option<SystemCall>> {
     let (mut first_run_time, mut pause) = (None, MIN_POLL_INTERVAL);
     for _ in 0..polls {
         match read(thread, "syscall") {
             Ok(line) if line.starts_with("running") => {}
-            line => {
-                let call = line.ok().and_then(|line| RawCall::parse(&line));
-                return call.map_or(Poll::Ready(None), |call| to_native(call).map(interpret).map(Some));
-            }
+            line => return Poll::Ready(line.ok().and_then(|line| parse_call(&line))),
         }
         let Some(run_time) = run_time(thread) else { return Poll::Ready(None) };
         match first_run_time {
@@ -347,16 +266,14 @@ pub fn is_only_thread(thread: u32) -> bool {
 
 /// Whether some thread of the same process has a core, or waits for one.
 pub fn has_runnable_sibling(thread: u32) -> bool {
-    threads_of(thread).is_some_and(|mut siblings| siblings.any(is_runnable))
+    let mut siblings = std::fs::read_dir(directory(thread).join("task")).into_iter().flatten().flatten();
+    siblings.any(|sibling| ThreadState::of(&sibling.path()) == ThreadState::Runnable)
 }
 
-/// All threads of the process that this one belongs to.
-pub fn threads_of(thread: u32) -> Option<impl Iterator<Item = u32>> {
-    let entries = std::fs::read_dir(directory(thread).join("task")).ok()?;
-    Some(entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()))
-}
-
-fn interpret(RawCall { number, arguments, width, .. }: RawCall) -> SystemCall {
+fn parse_call(line: &str) -> Option<SystemCall> {
+    let mut words = line.split_whitespace();
+    let number = words.next()?.parse().ok()?;
+    let arguments = words.filter_map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
     let write = |descriptor: u64, source, offset: u64, flags: u64| {
         let (descriptor, offset) = (Some(descriptor as u32), (offset != u64::MAX).then_some(offset));
         SystemCall::Write(CallerWrite { descriptor, offset, flags: flags as i32, source })
@@ -365,27 +282,30 @@ fn interpret(RawCall { number, arguments, width, .. }: RawCall) -> SystemCall {
         let has_offset = !matches!(number, libc::SYS_read | libc::SYS_readv) && offset != u64::MAX;
         SystemCall::Read { descriptor: descriptor as u32, offset: has_offset.then_some(offset), buffer }
     };
-    match (number, &arguments) {
+    Some(match (number, &*Vec::from_iter(arguments)) {
         (libc::SYS_read | libc::SYS_pread64, &[descriptor, address, length, offset, ..]) => {
             read(descriptor, Source::Buffer { address, length }, offset)
         }
         (
             libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2,
             &[descriptor, address, count, offset, ..],
-        ) => read(descriptor, Source::Vector { address, count, width }, offset),
+        ) => read(descriptor, Source::Vector { address, count }, offset),
         (libc::SYS_write | libc::SYS_pwrite64, &[descriptor, address, length, offset, ..]) => {
             let offset = if number == libc::SYS_write { u64::MAX } else { offset };
             write(descriptor, Source::Buffer { address, length }, offset, 0)
         }
         (libc::SYS_writev | libc::SYS_pwritev, &[descriptor, address, count, offset, ..]) => {
             let offset = if number == libc::SYS_writev { u64::MAX } else { offset };
-            write(descriptor, Source::Vector { address, count, width }, offset, 0)
+            write(descriptor, Source::Vector { address, count }, offset, 0)
         }
         (libc::SYS_pwritev2, &[descriptor, address, count, offset, _, flags, ..]) => {
-            write(descriptor, Source::Vector { address, count, width }, offset, flags)
+            write(descriptor, Source::Vector { address, count }, offset, flags)
         }
-        (libc::SYS_io_submit, &[_, count, list_address, ..]) => {
-            SystemCall::IoSubmit(Submission { list_address, count, width })
+        (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
+        // Only its flags are read.
+        (PWRITEV2_OF_32_BITS, &[_, _, _, _, _, flags, ..]) => {
+            let source = Source::Buffer { address: 0, length: 0 };
+            SystemCall::Write(CallerWrite { descriptor: None, offset: None, flags: flags as i32, source })
         }
         (libc::SYS_io_destroy | libc::SYS_io_uring_enter | libc::SYS_execve | libc::SYS_execveat, _) => {
             SystemCall::OnRing
@@ -400,9 +320,6 @@ fn interpret(RawCall { number, arguments, width, .. }: RawCall) -> SystemCall {
         (libc::SYS_open, &[_, flags, ..]) if flags as i32 & libc::O_CREAT != 0 => SystemCall::Create,
         #[cfg(target_arch = "x86_64")]
         (libc::SYS_creat, _) => SystemCall::Create,
-        (libc::SYS_openat | libc::SYS_openat2, _) => SystemCall::Open,
-        #[cfg(target_arch = "x86_64")]
-        (libc::SYS_open, _) => SystemCall::Open,
         (libc::SYS_renameat2, &[_, old, _, new, ..]) => SystemCall::Rename { paths: [old, new] },
         #[cfg(target_arch = "x86_64")]
         (libc::SYS_rename, &[old, new, ..]) => SystemCall::Rename { paths: [old, new] },
@@ -417,7 +334,7 @@ fn interpret(RawCall { number, arguments, width, .. }: RawCall) -> SystemCall {
             SystemCall::OnDescriptor
         }
         _ => SystemCall::Other,
-    }
+    })
 }
 
 fn run_time(thread: u32) -> Option<Duration> {

@@ -83,7 +83,6 @@ impl<T: Send + 'static> WatchedThread<T> {
         let ((finish, outcome), directory) = (sync_channel(1), Arc::new(OnceLock::new()));
         let own_directory = directory.clone();
         let run = move || {
-            catena_types::unpin();
             let link = std::fs::read_link("/proc/thread-self").unwrap_or_default();
             own_directory.get_or_init(|| Path::new("/proc").join(link));
             drop(finish.send(work()));

@@ -15,7 +15,7 @@ use zerocopy::IntoBytes;
 use super::abi::capability::*;
 use super::abi::{self, InitIn, InitOut, InvalInodeOut, OutHeader, RetrieveOut, StoreOut, opcode};
 use super::slots::Slot;
-use super::{Request, reply_memory, ring};
+use super::{Request, reply_memory};
 
 /// The most data that one request holds.
 pub const MAX_DATA_BYTES: usize = 16 << 20;
@@ -94,7 +94,6 @@ impl Device {
     pub(super) fn negotiate(
         descriptor: OwnedFd,
         page_limit: usize,
-        wants_rings: bool,
         may_share_mappings: impl FnOnce(u32) -> bool,
     ) -> anyhow::Result<Self> {
         let mut buffer = vec![0; MAX_REQUEST_BYTES];
@@ -110,8 +109,7 @@ impl Device {
         );
         let extended = u64::from(offer.flags) & INIT_EXT != 0;
         let high_flags: u32 = if extended { arguments.take()? } else { 0 };
-        let wanted = wanted_capabilities() | if wants_rings { OVER_IO_URING } else { 0 };
-        let mut agreed = (u64::from(high_flags) << 32 | u64::from(offer.flags)) & wanted;
+        let mut agreed = (u64::from(high_flags) << 32 | u64::from(offer.flags)) & wanted_capabilities();
         if agreed & DIRECT_IO_ALLOW_MMAP != 0 && !may_share_mappings(offer.minor) {
             agreed &= !DIRECT_IO_ALLOW_MMAP;
         }
@@ -145,11 +143,6 @@ impl Device {
         self.negotiated.capabilities & DIRECT_IO_ALLOW_MMAP != 0
     }
 
-    /// Whether requests come [over io_uring](super::ring).
-    pub fn has_rings(&self) -> bool {
-        self.negotiated.capabilities & OVER_IO_URING != 0
-    }
-
     pub fn negotiated(&self) -> Negotiated {
         self.negotiated
     }
@@ -180,7 +173,7 @@ impl Device {
         }
     }
 
-    /// Whether the kernel supports `reclaim`.
+    /// Whether the kernel supports [`Self::reclaim`].
     pub fn can_reclaim(&self) -> bool {
         self.negotiated.minor >= abi::RECLAIM_MINOR
     }
@@ -190,19 +183,9 @@ impl Device {
     ///
     /// This answers the request's `INTERRUPT` with `EAGAIN`. The kernel gives `ENOENT` if it has no such request, and
     /// `EINVAL` if the request has not been interrupted.
-    pub(super) fn reclaim(&self, unique: u64) -> bool {
+    pub fn reclaim(&self, unique: u64) -> bool {
         let outcome = self.send(unique | abi::INTERRUPT_BIT, -libc::EAGAIN, &[]);
         matches!(outcome, Ok(()) | Err(Errno::INVAL))
-    }
-
-    /// Whether a request that has been received, in either way, still waits for its reply.
-    pub fn is_unanswered(&self, unique: u64) -> bool {
-        if self.has_rings() { ring::is_unanswered(unique) } else { self.reclaim(unique) }
-    }
-
-    /// Makes sure that a request which another process is serving fails, unless it has been answered.
-    pub fn fail(&self, unique: u64) {
-        if self.has_rings() { ring::spoil_reply(unique) } else { self.reply(unique, Err(Errno::IO)) }
     }
 
     /// Whether such a request still waits, and its caller has had a signal.

@@ -10,8 +10,8 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use catena_client::in_parallel;
@@ -21,13 +21,10 @@ use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, fstat, ftruncate, memfd_create};
 use rustix::param::page_size;
 
-use super::own_calls::this_thread;
-use super::{Device, caller, until_blocked};
+use super::{Device, until_blocked};
 
 /// Only the part that is used takes memory.
 const FILE_BYTES: u64 = 256 << 20;
-/// The rest of the file has the [followed nodes](super::followed_nodes).
-pub(super) const LIST_BYTES: usize = FILE_BYTES as usize / 2;
 const DEADLINE: usize = 0;
 const COUNT: usize = 1;
 const FIRST_ENTRY: usize = 2;
@@ -38,9 +35,6 @@ const MAX_HELD_UP: usize = 512;
 /// It takes a millisecond to see that a drop is held up, and each page that is being read holds one up. A handover stops
 /// all calls meanwhile, so this many drops are watched at once.
 const THREADS: usize = 32;
-
-/// The drops that are in the kernel, and their threads. Those that are held up outlast the call that began them.
-static RUNNING: LazyLock<Mutex<HashMap<Job, u32>>> = LazyLock::new(Mutex::default);
 
 /// The list of one serving process.
 pub struct MappedNodes {
@@ -57,7 +51,7 @@ struct Positions {
 }
 
 /// Pages to drop. The last range of a file is open-ended, since its size may be out of date.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone)]
 struct Job {
     node: u64,
     pages: Range<u64>,
@@ -68,15 +62,7 @@ impl MappedNodes {
     pub fn create() -> io::Result<Self> {
         let file = memfd_create("catena-mapped-nodes", MemfdFlags::CLOEXEC)?;
         ftruncate(&file, FILE_BYTES)?;
-        Self::reuse(file)
-    }
-
-    /// Empties a predecessor's list.
-    pub fn reuse(file: OwnedFd) -> io::Result<Self> {
-        let nodes = Self::open(file)?;
-        nodes.words()[DEADLINE].store(u64::MAX, SeqCst);
-        nodes.words()[COUNT].store(0, SeqCst);
-        Ok(nodes)
+        Self::open(file).inspect(|nodes| nodes.words()[DEADLINE].store(u64::MAX, SeqCst))
     }
 
     pub fn open(file: OwnedFd) -> io::Result<Self> {
@@ -89,7 +75,7 @@ impl MappedNodes {
     fn words(&self) -> &[AtomicU64] {
         // SAFETY: the mapping is aligned and lives as long as `self`, nobody truncates its file, and both processes
         // use it only through these atomics.
-        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), LIST_BYTES / size_of::<u64>()) }
+        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), self.map.len() / size_of::<u64>()) }
     }
 
     /// Unless this is called again, the supervisor drops the pages at `deadline`.
@@ -138,12 +124,8 @@ impl MappedNodes {
 /// Drops the pages of `bytes` from `nodes`, each of which comes with roughly its size, without waiting for any request.
 ///
 /// The kernel drops pages in order, and stops at one that is being read or must be written back. Nobody can use that
-/// page until its request is served. The pages after it are reached by splitting the range. Returns whether all were.
-pub fn drop_usable_pages(
-    device: &Arc<Device>,
-    nodes: impl Iterator<Item = (u64, u64)>,
-    bytes: &Range<u64>,
-) -> bool {
+/// page until its request is served. The pages after it are reached by splitting the range.
+pub fn drop_usable_pages(device: &Arc<Device>, nodes: impl Iterator<Item = (u64, u64)>, bytes: &Range<u64>) {
     let page = page_size() as u64;
     let job = |(node, size): (u64, u64)| {
         let pages = bytes.start / page..size.clamp(bytes.start, bytes.end).div_ceil(page);
@@ -157,15 +139,11 @@ pub fn drop_usable_pages(
     if held_up.load(SeqCst) >= 2 * MAX_HELD_UP {
         tracing::warn!("some mapped pages cannot be dropped until their requests are served");
     }
-    held_up.load(SeqCst) <= MAX_HELD_UP
 }
 
 /// Returns the parts of the jobs that were held up.
 fn run_jobs(device: &Arc<Device>, jobs: &[Job], held_up: &AtomicUsize) -> Vec<Job> {
-    let (mut parts, count) = (Vec::new(), || held_up.fetch_add(1, SeqCst) < MAX_HELD_UP);
-    // Another thread would only wait for the same page.
-    let (waiting, mut jobs): (VecDeque<_>, _) = jobs.iter().cloned().partition(Job::is_held_up);
-    parts.extend(waiting.into_iter().filter(|_| count()).flat_map(Job::split));
+    let (mut jobs, mut parts) = (VecDeque::from(jobs.to_vec()), Vec::new());
     while !jobs.is_empty() && held_up.load(SeqCst) < 2 * MAX_HELD_UP {
         let (queue, device) = (Arc::new(Mutex::new((jobs, None))), device.clone());
         let shared = queue.clone();
@@ -177,7 +155,7 @@ fn run_jobs(device: &Arc<Device>, jobs: &[Job], held_up: &AtomicUsize) -> Vec<Jo
         let has_ended = until_blocked(move || std::iter::from_fn(next).for_each(|job| job.run(&device)));
         let current;
         (jobs, current) = std::mem::take(&mut *queue.lock());
-        if !has_ended && count() {
+        if !has_ended && held_up.fetch_add(1, SeqCst) < MAX_HELD_UP {
             parts.extend(current.into_iter().flat_map(Job::split));
         }
     }
@@ -193,14 +171,7 @@ impl AsFd for MappedNodes {
 impl Job {
     fn run(&self, device: &Device) {
         let [start, end] = [self.pages.start, self.pages.end].map(|it| it.saturating_mul(page_size() as u64));
-        RUNNING.lock().insert(self.clone(), this_thread());
         device.drop_some_pages(self.node, start..if self.is_last { u64::MAX } else { end });
-        RUNNING.lock().remove(self);
-    }
-
-    fn is_held_up(&self) -> bool {
-        let thread = RUNNING.lock().get(self).copied();
-        thread.is_some_and(caller::awaits_page)
     }
 
     fn split(self) -> Vec<Self> {

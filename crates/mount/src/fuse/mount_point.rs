@@ -92,14 +92,7 @@ impl MountPoint {
     }
 
     /// The kernel may have a lower limit than `max_request_bytes`.
-    pub fn mount(
-        self,
-        read_only: bool,
-        max_request_bytes: usize,
-        wants_rings: bool,
-    ) -> Result<(Device, Mounted)> {
-        let explain = |error: &anyhow::Error| tracing::info!("the mount does not use io_uring: {error:#}");
-        let wants_rings = wants_rings && super::ring::turn_on().inspect_err(explain).is_ok();
+    pub fn mount(self, read_only: bool, max_request_bytes: usize) -> Result<(Device, Mounted)> {
         let page_limit = raise_page_limit().min(max_request_bytes / rustix::param::page_size());
         let options = format!("default_permissions,max_read={MAX_DATA_BYTES}");
         // A read-only mount has nothing to sync.
@@ -116,7 +109,7 @@ impl MountPoint {
         let descriptor = descriptor.with_context(|| format!("cannot mount on {}", self.path.display()))?;
         let mounted = Mounted { device: DeviceNumber::at(CWD, &self.path).ok(), path: Some(self.path) };
         let mut mappings = SharedMappings::Refused;
-        let device = Device::negotiate(descriptor, page_limit, wants_rings, |minor| {
+        let device = Device::negotiate(descriptor, page_limit, |minor| {
             mappings = match read_only || minor >= SOUND_MAPPINGS_MINOR {
                 true => SharedMappings::Work,
                 false => SharedMappings::of_this_kernel()

@@ -1,7 +1,6 @@
 //! System calls that the mount makes on its own files, for effects that no message to the kernel has.
 
 use std::os::fd::{FromRawFd, OwnedFd, RawFd};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Statx, StatxFlags, statx};
@@ -16,38 +15,21 @@ const FILEID_INO64_GEN: u32 = 0x81;
 
 /// The threads that are in [`open_node`].
 static OPENING: Mutex<Vec<u32>> = Mutex::new(Vec::new());
-/// The number of the latest request that such a thread has sent.
-static LATEST_REQUEST: AtomicU64 = AtomicU64::new(0);
 
 /// Opens a node with `O_PATH`. Unlike a path, a file handle needs no lock that a caller may hold, and reaches a node that
 /// has lost its name. Call on a thread that does nothing else.
 pub fn open_node(node: u64) -> Result<OwnedFd> {
-    while_opening(|| open_by_handle(node, libc::O_PATH))
-}
-
-/// Sends a request that is answered at once, and returns its number or a later one. Call on a thread that does nothing else.
-pub fn make_request() -> Result<u64> {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
-    while_opening(|| statx(open_root()?, "", flags, StatxFlags::MODE)).map(|_| LATEST_REQUEST.load(SeqCst))
-}
-
-fn while_opening<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
     close_descriptors_except(None)?;
     let thread = this_thread();
     OPENING.lock().push(thread);
-    let outcome = call();
+    let opened = open_by_handle(node, libc::O_PATH);
     OPENING.lock().retain(|&other| other != thread);
-    outcome
+    opened
 }
 
 /// Whether the thread is in [`open_node`], for which the kernel asks for the root's attributes.
 pub fn is_opening(thread: u32) -> bool {
     OPENING.lock().contains(&thread)
-}
-
-/// Call before answering the request of a thread that [`is_opening`].
-pub fn note_request(number: u64) {
-    LATEST_REQUEST.fetch_max(number, SeqCst);
 }
 
 pub fn this_thread() -> u32 {

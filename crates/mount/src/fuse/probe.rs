@@ -62,7 +62,7 @@ fn probe(map: fn(&MmapOptions, &OwnedFd) -> std::io::Result<Mmap>) -> Result<Sha
     mount::fsconfig_set_flag(&context, "allow_other")?;
     mount::fsconfig_create(&context)?;
     let root = mount::fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_NOATIME)?;
-    let device = Device::negotiate(connection, 1, false, |_| true)?;
+    let device = Device::negotiate(connection, 1, |_| true)?;
     if !device.allows_shared_mappings() {
         return Ok(SharedMappings::Refused);
     }

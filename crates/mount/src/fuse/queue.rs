@@ -20,8 +20,8 @@ pub struct Queue {
     ended: AtomicU64,
     /// The node of each write that has been received and has not ended.
     writes: Mutex<Vec<u64>>,
-    /// Returns true once [`Self::receive`] has been called for every request that the kernel has handed out.
-    pub await_receivers: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    /// Returns once [`Self::receive`] has been called for every request that the kernel has handed out.
+    pub await_receivers: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 /// Keep it until the request has been answered.
@@ -42,7 +42,7 @@ impl Queue {
     pub fn watch(&self, node: u64) -> impl Fn() -> bool {
         let ended = self.ended.load(SeqCst);
         move || {
-            self.await_receivers.get().is_some_and(|wait| wait())
+            self.await_receivers.get().inspect(|wait| wait()).is_some()
                 && self.received.load(SeqCst) - ended < MIN_PLACES
                 && !self.has_write(node)
         }

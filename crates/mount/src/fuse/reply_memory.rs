@@ -55,7 +55,7 @@ pub fn reserve() -> std::io::Result<()> {
         let room = mmap_anonymous(null_mut(), length, ProtFlags::empty(), flags | MapFlags::PRIVATE)?;
         let aligned = room.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
         let flags = flags | MapFlags::SHARED | MapFlags::FIXED;
-        unswappable_file(RESERVED_BYTES)
+        unswappable_file()
             .and_then(|file| mmap(aligned, RESERVED_BYTES, access, flags, file, 0))
             .or_else(|_| mmap_anonymous(aligned, RESERVED_BYTES, access, flags))
             .inspect_err(|_| _ = munmap(room, length))?
@@ -68,20 +68,19 @@ pub fn reserve() -> std::io::Result<()> {
 
 /// A file in a tmpfs of its own, which is attached nowhere. It takes root and Linux 6.4. Locking the mapping instead would
 /// make the kernel refuse to free parts of it.
-pub(super) fn unswappable_file(bytes: usize) -> rustix::io::Result<OwnedFd> {
+fn unswappable_file() -> rustix::io::Result<OwnedFd> {
     // Exceeding this limit would end the process.
-    if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < bytes as u64) {
+    if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < RESERVED_BYTES as u64) {
         return Err(rustix::io::Errno::FBIG);
     }
     let tmpfs = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
     mount::fsconfig_set_flag(&tmpfs, "noswap")?;
     // No limit, where the default is half of the host's memory.
     mount::fsconfig_set_string(&tmpfs, "size", "0")?;
-    let _ = mount::fsconfig_set_string(&tmpfs, "huge", "advise");
     mount::fsconfig_create(&tmpfs)?;
     let root = mount::fsmount(&tmpfs, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
     let file = openat(root, ".", OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
-    ftruncate(&file, bytes as u64).map(|()| file)
+    ftruncate(&file, RESERVED_BYTES as u64).map(|()| file)
 }
 
 /// A copy to send in place of `part`, unless `part` is safe where it is.
@@ -177,26 +176,6 @@ mod tests {
     fn is_filled((start, length): (NonNull<u8>, usize), byte: u8) -> bool {
         // SAFETY: the memory stays mapped, and only this thread uses it.
         unsafe { std::slice::from_raw_parts(start.as_ptr(), length) == vec![byte; length] }
-    }
-
-    #[test]
-    fn pages_that_were_lent_keep_their_bytes_when_their_buffer_is_freed() {
-        let mapping = mapping(PageSize::of_this_machine());
-        for length in [256 << 10, 4 << 20] {
-            let (start, (mut reader, writer)) =
-                (mapping.take(length, length).unwrap(), std::io::pipe().unwrap());
-            // SAFETY: the memory is used only while it is taken, and the kernel only reads it.
-            unsafe {
-                start.write_bytes(7, length);
-                let page = libc::iovec { iov_base: start.as_ptr().cast(), iov_len: 4096 };
-                assert_eq!(libc::vmsplice(std::os::fd::AsRawFd::as_raw_fd(&writer), &page, 1, 0), 4096);
-                mapping.give_back(start, length);
-                mapping.take(length, length).unwrap().write_bytes(8, length);
-            }
-            let mut lent = [0; 4096];
-            std::io::Read::read_exact(&mut reader, &mut lent).unwrap();
-            assert!(lent == [7; 4096]);
-        }
     }
 
     #[test]

@@ -19,7 +19,7 @@ impl<'bytes> Request<'bytes> {
 
 /// What is left of a request.
 #[derive(Clone)]
-pub struct Arguments<'bytes>(pub &'bytes [u8]);
+pub struct Arguments<'bytes>(&'bytes [u8]);
 
 impl<'bytes> Arguments<'bytes> {
     pub fn take<T: FromBytes>(&mut self) -> Result<T> {

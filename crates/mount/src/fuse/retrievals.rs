@@ -1,7 +1,6 @@
 //! Fetches the bytes that the kernel has in a file's pages. They come as a request of their own, `FUSE_NOTIFY_REPLY`.
 
 use std::collections::HashMap;
-use std::sync::OnceLock;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
@@ -18,13 +17,7 @@ const FIRST_NUMBER: u64 = 1 << 62;
 
 /// The retrievals that await their bytes, by number.
 #[derive(Default)]
-pub struct Retrievals {
-    waiting: Mutex<HashMap<u64, SyncSender<Vec<u8>>>>,
-    /// Takes the place of [`Self::await_queue`] over io_uring, where the kernel has many queues.
-    pub await_rings: OnceLock<AwaitRings>,
-}
-
-type AwaitRings = Box<dyn Fn(&dyn Fn() -> bool) + Send + Sync>;
+pub struct Retrievals(Mutex<HashMap<u64, SyncSender<Vec<u8>>>>);
 
 impl Retrievals {
     /// Overwrites `page` with the node's cached bytes at `offset`, if they can be had.
@@ -54,10 +47,6 @@ impl Retrievals {
     /// Waits, while `may_wait`, until the kernel has handed out every request that it has queued so far, which it does in
     /// order. Returns false if the kernel no longer has the file's `node`.
     pub fn await_queue(&self, device: &Device, node: u64, may_wait: impl Fn() -> bool) -> bool {
-        if let Some(await_rings) = self.await_rings.get() {
-            await_rings(&may_wait);
-            return true;
-        }
         let wait = |answer: Receiver<_>| {
             while may_wait() && answer.recv_timeout(POLL_INTERVAL).is_err() {}
             Some(())
@@ -73,7 +62,7 @@ impl Retrievals {
         length: usize,
         wait: impl FnOnce(Receiver<Vec<u8>>) -> Option<T>,
     ) -> Option<T> {
-        let ((sender, bytes), mut waiting) = (sync_channel(1), self.waiting.lock());
+        let ((sender, bytes), mut waiting) = (sync_channel(1), self.0.lock());
         // Numbers follow the clock, so that the answer to an earlier serving process is never taken for ours.
         let first = FIRST_NUMBER + 2 * Moment::now().0.as_nanos() as u64;
         let number = (first..).step_by(2).find(|number| !waiting.contains_key(number))?;
@@ -81,7 +70,7 @@ impl Retrievals {
         drop(waiting);
         let asked = device.retrieve(number, node, offset, length as u32);
         let bytes = asked.ok().and_then(|()| wait(bytes));
-        self.waiting.lock().remove(&number);
+        self.0.lock().remove(&number);
         bytes
     }
 
@@ -89,7 +78,7 @@ impl Retrievals {
     pub fn deliver(&self, Request { header, mut arguments }: Request) -> Result<()> {
         let RetrieveIn { size, .. } = arguments.take()?;
         let bytes = arguments.bytes(size as usize)?.to_vec();
-        self.waiting.lock().get(&header.unique).inspect(|waiting| drop(waiting.try_send(bytes)));
+        self.0.lock().get(&header.unique).inspect(|waiting| drop(waiting.try_send(bytes)));
         Ok(())
     }
 }

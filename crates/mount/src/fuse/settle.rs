@@ -40,7 +40,6 @@ struct OwnCall {
     means: Means,
     /// Set once the node is open.
     thread: OnceLock<u32>,
-    request: OnceLock<InHeader>,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -73,14 +72,7 @@ impl Settles {
             }
         }
         let state = Mutex::new(State { stage: Stage::OnItsWay, is_wanted: true });
-        let call = Arc::new(OwnCall {
-            node,
-            means,
-            thread: OnceLock::new(),
-            request: OnceLock::new(),
-            state,
-            changed: Condvar::new(),
-        });
+        let call = Arc::new(OwnCall { node, means, thread: OnceLock::new(), state, changed: Condvar::new() });
         let (settles, own) = (self.clone(), call.clone());
         let run = move || {
             own.advance(Stage::Returned(own.make()));
@@ -116,7 +108,6 @@ impl Settles {
             (call.node, call.means) == (request.node, means) && call.thread.get() == Some(&request.pid)
         };
         let call = self.0.lock().iter().find(is_caller)?.clone();
-        call.request.get_or_init(|| request);
         call.advance(Stage::Arrived);
         let mut state = call.state.lock();
         call.changed.wait_while(&mut state, |state| state.is_wanted && state.stage == Stage::Arrived);
@@ -143,11 +134,6 @@ impl OwnCall {
 }
 
 impl Settle {
-    /// Once it has arrived.
-    pub fn request(&self) -> Option<InHeader> {
-        self.0.request.get().copied()
-    }
-
     /// Returns whether the request has arrived within `limit`. It cannot while another call has the inode lock. Fails with
     /// `ESTALE` if the kernel does not have the node.
     pub fn await_request(&self, limit: Duration) -> Result<bool> {

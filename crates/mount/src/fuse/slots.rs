@@ -10,23 +10,19 @@
 use std::io;
 use std::os::fd::OwnedFd;
 
-use memmap2::MmapOptions;
+use memmap2::MmapMut;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::{Errno, pread};
 use zerocopy::IntoBytes;
 
 use super::abi::opcode::*;
 use super::abi::{InHeader, TransferIn};
-use super::reply_memory::unswappable_file;
-use super::ring::{Contents, Entry, Ring};
 use super::{Device, Request, caller};
 
 /// One for each thread.
 pub const SLOT_COUNT: usize = 4096;
 /// Enough for the whole of every request that may be repeated. The longest has one name of 255 bytes.
 const SLOT_BYTES: usize = 512;
-/// With io_uring the file [goes on](super::ring::Entry).
-pub(super) const FILE_BYTES: usize = SLOT_COUNT * SLOT_BYTES;
 // The only `IOCTL` that changes anything must never be repeated, and is not, because no slot holds all of it.
 const _: () = assert!(crate::snapshots::BUFFER_BYTES > SLOT_BYTES);
 
@@ -57,16 +53,15 @@ impl SlotWatch {
 }
 
 pub fn create_file() -> io::Result<OwnedFd> {
-    let file =
-        unswappable_file(FILE_BYTES).or_else(|_| memfd_create("catena-requests", MemfdFlags::CLOEXEC))?;
-    ftruncate(&file, FILE_BYTES as u64)?;
+    let file = memfd_create("catena-requests", MemfdFlags::CLOEXEC)?;
+    ftruncate(&file, (SLOT_COUNT * SLOT_BYTES) as u64)?;
     Ok(file)
 }
 
 /// Maps the file for the rest of this process's life.
 pub fn open(file: &OwnedFd) -> io::Result<Vec<Slot>> {
-    // SAFETY: the supervisor gives the file to one process at a time, and neither maps nor truncates the slots.
-    let map = Box::leak(Box::new(unsafe { MmapOptions::new().len(FILE_BYTES).map_mut(file)? }));
+    // SAFETY: the supervisor gives the file to one process at a time, and neither maps nor truncates it.
+    let map = Box::leak(Box::new(unsafe { MmapMut::map_mut(file)? }));
     let mut slots = Vec::from_iter(
         map.chunks_exact_mut(SLOT_BYTES).enumerate().map(|(index, bytes)| Slot { index, bytes }),
     );
@@ -80,42 +75,15 @@ pub fn open(file: &OwnedFd) -> io::Result<Vec<Slot>> {
 /// Lets the callers go that are being killed, while no process serves. A change must wait for a successor, which makes
 /// sure that it cannot take effect after its caller has gone. So must a close, which drops locks.
 pub fn release_dying_callers(file: &OwnedFd, device: &Device) {
-    let mut slots = vec![0; FILE_BYTES];
+    let mut slots = vec![0; SLOT_COUNT * SLOT_BYTES];
     let length = pread(file, &mut slots[..], 0).unwrap_or(0);
-    let is_harmless = |opcode| changes_nothing(opcode) && opcode != IOCTL || matches!(opcode, FSYNC | SYNCFS);
-    if device.has_rings() {
-        Entry::await_earlier_owners();
-    }
-    for (index, Request { header, .. }) in
-        slots[..length].chunks_exact(SLOT_BYTES).flat_map(Request::parse).enumerate()
-    {
-        if device.has_rings() {
-            let entry = Entry::at(index);
-            let header = match entry.contents() {
-                Contents::Request => entry.header(),
-                Contents::Begun => header,
-                Contents::Nothing | Contents::Reply => continue,
-            };
-            if is_harmless(header.opcode) && caller::is_dying(header.pid) {
-                interrupt(entry, device);
-            }
-        } else if is_harmless(header.opcode)
-            && device.is_interrupted(header.unique)
-            && caller::is_dying(header.pid)
-        {
+    for Request { header, .. } in slots[..length].chunks_exact(SLOT_BYTES).flat_map(Request::parse) {
+        let is_harmless = changes_nothing(header.opcode) && header.opcode != IOCTL
+            || matches!(header.opcode, FSYNC | SYNCFS);
+        if is_harmless && device.is_interrupted(header.unique) && caller::is_dying(header.pid) {
             device.reply(header.unique, Err(Errno::INTR));
         }
     }
-}
-
-fn interrupt(mut entry: Entry, device: &Device) {
-    let reply = move || {
-        let mut ring = entry.adopt(entry.queue()).and_then(|()| Ring::new())?;
-        entry.put_reply(Err(Errno::INTR));
-        ring.commit(device, &mut entry);
-        io::Result::Ok(())
-    };
-    std::thread::scope(|scope| drop(std::thread::Builder::new().spawn_scoped(scope, reply)));
 }
 
 fn changes_nothing(opcode: u32) -> bool {
@@ -141,21 +109,12 @@ impl Slot {
         SlotWatch { index: self.index, address: self.bytes.as_ptr().expose_provenance(), earlier }
     }
 
-    /// For a request that has come over io_uring.
-    pub(super) fn record(&mut self, request: &[u8]) {
-        let length = request.len().min(SLOT_BYTES);
-        self.bytes[..length].copy_from_slice(&request[..length]);
-    }
-
-    /// The start of the slot's request.
-    pub fn request(&self) -> Request<'_> {
-        Request::parse(self.bytes).expect("a slot is longer than a header")
-    }
-
-    /// Whether its request came through the device, and still waits for a reply. See [`Device::reclaim`].
-    pub fn reclaim(&self, device: &Device) -> bool {
-        let InHeader { opcode, unique, .. } = self.request().header;
-        !matches!(opcode, 0 | FORGET | BATCH_FORGET | INTERRUPT | NOTIFY_REPLY) && device.reclaim(unique)
+    /// The start of the slot's request, if its caller still waits for a reply. See [`Device::reclaim`].
+    pub fn reclaim(&self, device: &Device) -> Option<Request<'_>> {
+        let request = Request::parse(self.bytes).ok()?;
+        let takes_reply =
+            !matches!(request.header.opcode, 0 | FORGET | BATCH_FORGET | INTERRUPT | NOTIFY_REPLY);
+        (takes_reply && device.reclaim(request.header.unique)).then_some(request)
     }
 
     /// The whole request, if serving it a second time can do no harm.

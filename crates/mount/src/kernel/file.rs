@@ -8,20 +8,15 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::records::{FAILED_WRITE, FILE, Records, Saved};
 use super::refusals::Refusals;
 use super::sizes::{Caller, RememberedSize, Update};
-use crate::fuse::abi::InHeader;
-pub use crate::fuse::followed_nodes::INFLATED_SIZE;
-use crate::fuse::followed_nodes::Listing;
+
+/// The remembered size of a file whose growth this host may miss. No read ends at it.
+pub const INFLATED_SIZE: u64 = 1 << 62;
 
 /// What the kernel has cached for one FUSE node.
 #[derive(Default)]
 pub struct KernelFile {
     pub size: RememberedSize,
     pub refusals: Refusals,
-    /// The request that created the file, unless its caller is known to have returned.
-    pub creation: Option<InHeader>,
-    /// While the file is open for reading.
-    pub(super) listing: Option<Listing>,
-    pub(super) listed_opens: u64,
     /// The file must not be opened until the kernel has applied the last update. Either that zeroes part of a page, or its
     /// caller may not write the file, and so must not get to hold up other hosts' writes.
     pub must_precede_open: bool,
@@ -86,21 +81,11 @@ impl KernelFile {
     pub fn restore_all(records: &Records) -> anyhow::Result<HashMap<u64, Box<Self>>> {
         let (count, inherited) = records.inherit_many(FILE, |record: Record, saved| {
             let Record { node, earlier_sizes, updater, access: (access, _), has_pages, .. } = record;
+            let passed = record.passed.unwrap_or(earlier_sizes);
+            let passed = passed.first().zip(passed.last()).map(|(first, last)| first.start..=last.end - 1);
             let highest = record.raising.into_iter().chain(record.latest).fold(record.highest, u64::max);
-            let paged_size = highest % INFLATED_SIZE;
-            let size = match record.passed {
-                Some(passed) => {
-                    let passed =
-                        passed.first().zip(passed.last()).map(|(first, last)| first.start..=last.end - 1);
-                    RememberedSize::inherited(highest, passed, updater)
-                }
-                // The previous release goes on raising sizes after it has closed the table.
-                None => {
-                    let sizes = earlier_sizes.iter().map(|sizes| sizes.start).chain(record.latest);
-                    let highest = highest.max(INFLATED_SIZE - 1);
-                    RememberedSize::inherited(highest, sizes.min().map(|lowest| lowest..=highest), updater)
-                }
-            };
+            let (size, paged_size) =
+                (RememberedSize::inherited(highest, passed, updater), highest % INFLATED_SIZE);
             (node, Box::new(Self { size, access, has_pages, paged_size, saved, ..Self::default() }))
         })?;
         let mut files = HashMap::with_capacity(count);

@@ -21,7 +21,6 @@ pub(crate) mod retries;
 #[cfg(test)]
 mod size_model;
 pub(crate) mod sizes;
-pub(crate) mod submissions;
 #[cfg(test)]
 mod tests;
 pub(crate) mod windows;

@@ -92,10 +92,6 @@ impl PageReads {
         outcome
     }
 
-    pub fn is_reading(&self, node: u64, offset: u64) -> bool {
-        self.table.lock().reads.iter().any(|read| read.node == node && read.bytes.contains(&offset))
-    }
-
     /// Has drops go around `bytes` while `read` runs, and repeats it if a change overtakes it.
     pub fn serve<T>(
         &self,

@@ -7,7 +7,6 @@
 //!   was hit.
 //! - The buffer of an asynchronous read cannot be found. But a pin marks the page as modified, so a drop must first write it
 //!   back. That write-back is *held* until such reads have been answered. A read that cannot be waited for is refused.
-//! - So is an asynchronous read that [may have pinned such a page](super::submissions) and not yet arrived.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -16,7 +15,6 @@ use std::time::{Duration, Instant};
 use catena_client::InodeId;
 use parking_lot::{Condvar, Mutex};
 
-use super::submissions::Submissions;
 use crate::fuse::abi::InHeader;
 use crate::fuse::caller;
 use crate::fuse::caller_memory::MappedBuffer;
@@ -41,7 +39,6 @@ thread_local! {
 pub struct ReadBuffers {
     table: Mutex<Table>,
     answered: Condvar,
-    pub submissions: Submissions,
 }
 
 #[derive(Default)]
@@ -71,20 +68,13 @@ struct Read {
 pub struct DirectRead {
     buffers: Arc<ReadBuffers>,
     header: InHeader,
-    /// It pinned its buffer after the request with this number.
-    pinned_after: u64,
     fills_mapping: bool,
 }
 
 impl ReadBuffers {
     pub fn begin(self: &Arc<Self>, header: InHeader) -> DirectRead {
         self.table.lock().reads.insert(header.unique, Read { header, ..Read::default() });
-        DirectRead {
-            buffers: self.clone(),
-            header,
-            pinned_after: self.submissions.note_read(header),
-            fills_mapping: false,
-        }
+        DirectRead { buffers: self.clone(), header, fills_mapping: false }
     }
 
     /// Runs `drop_pages` for a file that may have a writable mapping.
@@ -95,7 +85,6 @@ impl ReadBuffers {
         self.answered.wait_while(&mut table, |table| table.reads.values().any(|read| read.holds_drops));
         drop(table);
         drop_pages();
-        self.submissions.note_drop(inode);
         let table = &mut *self.table.lock();
         table.dropping.iter().position(|&other| other == inode).map(|it| table.dropping.swap_remove(it));
         table.last_drop = Some(Instant::now());
@@ -168,11 +157,6 @@ impl DirectRead {
                 table.unaffected.insert(thread);
             }
             mapped = parking_lot::MutexGuard::unlocked(&mut table, inspect);
-        }
-        let (submissions, dropping) = (&self.buffers.submissions, table.dropping.clone());
-        let may_be_hit = || submissions.may_be_hit(self.header, self.pinned_after, &dropping);
-        if submissions.has_write_backs() && parking_lot::MutexGuard::unlocked(&mut table, may_be_hit) {
-            return false;
         }
         let Table { reads, dropping, .. } = &mut *table;
         let Some(read) = reads.get_mut(&self.header.unique) else { return false };

@@ -5,9 +5,6 @@
 
 use std::collections::HashSet;
 
-use catena_client::Inflation;
-
-use super::file::INFLATED_SIZE;
 use super::sizes::{Caller, Holder, RememberedSize, Step, Wanted};
 
 const FIRST_SIZE: u64 = 4;
@@ -23,10 +20,6 @@ enum Kind {
     Shrinkage(u64),
     /// Another host extends the file, and waits for the raise.
     Growth(u64),
-    /// The mount inflates the size of a growing file, and stops following it.
-    Inflate,
-    /// The supervisor inflates the size, once no answer is on its way.
-    Supervise,
 }
 
 /// A planted bug.
@@ -37,10 +30,6 @@ enum Bug {
     ForgetsPassedSizes,
     ForgetsPromises,
     NeverVoids,
-    TruncatesWithoutPin,
-    /// A pin lets an inflation go on that has already chosen its size.
-    NeverCallsOffRaises,
-    IgnoresSupervisor,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -51,7 +40,6 @@ struct Call {
     /// Its offset, or the size that it has fetched.
     size: u64,
     epoch: u64,
-    ticket: u64,
     is_overtaken: bool,
 }
 
@@ -63,7 +51,6 @@ struct World {
     lock: Option<usize>,
     requests: u64,
     mount: RememberedSize,
-    inflation: Inflation,
     calls: Vec<Call>,
 }
 
@@ -116,15 +103,9 @@ impl World {
             }
             (Truncate(_), 3) => {
                 self.mount.hold(Holder::Other { request });
-                call.is_overtaken = bug != Some(Bug::TruncatesWithoutPin) && self.inflation.pin();
+                self.mount.begin_resize();
             }
             (Truncate(to), 4) => {
-                let mut mount = self.mount.clone();
-                if call.is_overtaken && bug != Some(Bug::NeverCallsOffRaises) && !mount.call_off_raises() {
-                    return Ok(());
-                }
-                self.mount = mount;
-                self.mount.begin_resize();
                 (self.true_size, call.size) = (to, to);
                 self.overtake(|kind| matches!(kind, Growth(_)));
             }
@@ -142,9 +123,6 @@ impl World {
                 match self.mount.answer(request, Caller::Thread(1), (call.kind != Chmod).then_some(size)) {
                     Some(answered) => call.size = answered,
                     None => return Ok(()),
-                }
-                if call.kind != Chmod && bug != Some(Bug::TruncatesWithoutPin) {
-                    self.inflation.unpin();
                 }
             }
             (Chmod, 7) if size != self.kernel_size => return Err("a chmod changes the size"),
@@ -167,7 +145,6 @@ impl World {
                 return Ok(());
             }
             (Shrinkage(_), 2) => {
-                self.inflation.pin();
                 self.mount.begin_resize();
                 call.size = self.true_size;
             }
@@ -180,7 +157,6 @@ impl World {
             (Shrinkage(_), 4) if !call.is_overtaken => self.set_kernel_size(size),
             (Shrinkage(_), 4) => {}
             (Shrinkage(_), 5) => {
-                self.inflation.unpin();
                 self.mount.finish(1);
                 self.mount.release(1);
             }
@@ -197,29 +173,8 @@ impl World {
                 }
             }
             (Growth(to), 1) => self.true_size = self.true_size.max(to),
-            (Growth(_), 2) if self.inflation.is_done() => call.step = Self::RETURNED,
-            (Inflate, 1) => match self.inflation.begin() {
-                Some(ticket) => call.ticket = ticket,
-                None => return Ok(()),
-            },
-            (Growth(_) | Inflate, 2) => call.epoch = self.mount.epoch(),
-            (Inflate, 3) => call.size = if self.inflation.is_wanted(call.ticket) { INFLATED_SIZE } else { 0 },
-            (Inflate, 5) if self.calls.iter().any(|it| matches!((it.kind, it.step), (Truncate(_), 4..6))) => {
-                return Err("a pinned size is inflated");
-            }
-            (Inflate, step) if step == Self::RETURNED + 1 => self.inflation.end(call.ticket, true),
-            (Supervise, 1)
-                if self.calls.iter().any(|it| matches!((it.kind, it.step), (Truncate(_) | Chmod, 6))) =>
-            {
-                return Ok(());
-            }
-            (Supervise, 1) => {
-                self.set_kernel_size(self.kernel_size.max(INFLATED_SIZE));
-                if bug != Some(Bug::IgnoresSupervisor) {
-                    self.mount.note_inflation(true);
-                }
-            }
-            (Growth(_) | Inflate, 4) => {
+            (Growth(_), 2) => call.epoch = self.mount.epoch(),
+            (Growth(_), 4) => {
                 match self.mount.pursue(Wanted { size, epoch, is_urgent: true, prefers_lock: false }) {
                     Step::Done => call.step = Self::RETURNED,
                     Step::FetchAgain => call.step = 1,
@@ -227,9 +182,9 @@ impl World {
                     _ => return Ok(()),
                 }
             }
-            (Growth(_) | Inflate, 5) if size > self.kernel_size => self.set_kernel_size(size),
-            (Growth(_) | Inflate, 5) => {}
-            (Growth(_) | Inflate, 6) => {
+            (Growth(_), 5) if size > self.kernel_size => self.set_kernel_size(size),
+            (Growth(_), 5) => {}
+            (Growth(_), 6) => {
                 self.mount.end_raise(true, bug != Some(Bug::ForgetsPassedSizes));
                 call.step = Self::RETURNED;
             }
@@ -248,8 +203,6 @@ impl World {
         };
         if self.calls.iter().any(is_lost) {
             Err("another host's growth is missed")
-        } else if self.inflation.is_done() && self.kernel_size < INFLATED_SIZE {
-            Err("a host that does not follow has a true size")
         } else if self.lock.is_none() && !self.mount.may_be(self.kernel_size) {
             Err("the kernel has an unexpected size")
         } else {
@@ -262,18 +215,11 @@ impl World {
 fn explore(kinds: &[Kind], bug: Option<Bug>) -> Result<usize, &'static str> {
     let calls = kinds
         .iter()
-        .map(|&kind| Call { kind, step: 0, request: 0, size: 0, epoch: 0, ticket: 0, is_overtaken: false })
+        .map(|&kind| Call { kind, step: 0, request: 0, size: 0, epoch: 0, is_overtaken: false })
         .collect();
     let mount = RememberedSize::exactly(FIRST_SIZE);
-    let first = World {
-        true_size: FIRST_SIZE,
-        kernel_size: FIRST_SIZE,
-        lock: None,
-        requests: 2,
-        mount,
-        inflation: Inflation::default(),
-        calls,
-    };
+    let first =
+        World { true_size: FIRST_SIZE, kernel_size: FIRST_SIZE, lock: None, requests: 2, mount, calls };
     let (mut seen, mut unexplored) = (HashSet::new(), vec![first]);
     while let Some(world) = unexplored.pop() {
         for index in 0..kinds.len() {
@@ -289,10 +235,9 @@ fn explore(kinds: &[Kind], bug: Option<Bug>) -> Result<usize, &'static str> {
 fn no_order_of_calls_beside_another_hosts_growth_misleads_the_mount() {
     use Kind::*;
     let (append, overwrite) = (AsynchronousWrite(None), AsynchronousWrite(Some(2)));
-    let kinds = [append, overwrite, Truncate(2), Truncate(7), Chmod, Stat, Growth(3), Shrinkage(1), Inflate];
+    let kinds = [append, overwrite, Truncate(2), Truncate(7), Chmod, Stat, Growth(3), Shrinkage(1)];
     let pairs = (0..kinds.len())
-        .flat_map(|first| (first..kinds.len()).map(move |second| vec![kinds[first], kinds[second]]))
-        .chain(kinds.map(|kind| vec![kind, Supervise, Stat]));
+        .flat_map(|first| (first..kinds.len()).map(move |second| vec![kinds[first], kinds[second]]));
     for mut calls in pairs.chain([vec![append, overwrite, Truncate(2)], vec![append, Truncate(2), Stat]]) {
         calls.push(Growth(6));
         assert!(explore(&calls, None).unwrap_or_else(|fault| panic!("{calls:?}: {fault}")) > 100);
@@ -311,9 +256,6 @@ fn the_model_finds_each_planted_bug() {
         (Bug::ForgetsPassedSizes, &[AsynchronousWrite(None), Growth(6)], "an append is missed"),
         (Bug::ForgetsPromises, &[Truncate(2), Growth(6)], "another host's growth is missed"),
         (Bug::NeverVoids, &[Stat, Growth(6)], "a stat changes the size"),
-        (Bug::TruncatesWithoutPin, &[Truncate(2), Inflate], "a host that does not follow has a true size"),
-        (Bug::NeverCallsOffRaises, &[Truncate(2), Inflate], "a pinned size is inflated"),
-        (Bug::IgnoresSupervisor, &[Supervise], "the kernel has an unexpected size"),
     ] {
         assert_eq!(explore(calls, Some(bug)), Err(fault), "{bug:?}");
     }

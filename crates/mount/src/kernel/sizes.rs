@@ -185,10 +185,7 @@ impl RememberedSize {
     /// would zero the rest of the last page, at a time that the mount cannot know.
     pub fn must_void(&self, size: u64, has_pages: bool) -> bool {
         let is_settling = matches!(self.update, Update::Answered { caller: Caller::Mount, .. });
-        (self.low, self.high) != (size, size)
-            || self.raise.is_some()
-            || is_settling
-            || (has_pages && self.applied != size)
+        (self.low, self.high) != (size, size) || is_settling || (has_pages && self.applied != size)
     }
 
     /// Whether the kernel may have had `size` when it made `request`.
@@ -257,27 +254,6 @@ impl RememberedSize {
         self.high = self.high.max(size);
         if is_applied {
             (self.applied, self.low) = (self.applied.max(size), self.low.max(size));
-        }
-    }
-
-    /// Has every raise that has yet to begin fetch its size again. Returns false while one is in progress.
-    pub fn call_off_raises(&mut self) -> bool {
-        self.epoch += 1;
-        self.raise.is_none()
-    }
-
-    /// The supervisor is inflating the size, or has done so. It has first seen to it that no earlier answer can undo that.
-    pub fn note_inflation(&mut self, is_applied: bool) {
-        let passed = Passed { sizes: self.low..=INFLATED_SIZE - 1, last_request: u64::MAX };
-        if !passed.sizes.is_empty() && !self.passed.contains(&passed) {
-            self.pass(passed);
-        }
-        (self.high, self.highest) = (self.high.max(INFLATED_SIZE), self.highest.max(INFLATED_SIZE));
-        if is_applied {
-            (self.applied, self.low) = (self.applied.max(INFLATED_SIZE), self.low.max(INFLATED_SIZE));
-            if let Update::Resizing { promised } = &mut self.update {
-                *promised = Some(INFLATED_SIZE).max(*promised);
-            }
         }
     }
 
@@ -371,12 +347,11 @@ impl RememberedSize {
     }
 
     /// The holder calls this before it fetches the size for an update. Returns whether another host has been promised a size
-    /// since the last call, so that a size fetched in between may be too small. Only a promise to inflate stays.
+    /// since the last call, so that a size fetched in between may be too small.
     pub fn begin_resize(&mut self) -> bool {
         self.epoch += 1;
-        let promised = if let Update::Resizing { promised } = self.update { promised } else { None };
-        self.update = Update::Resizing { promised: promised.filter(|&size| size == INFLATED_SIZE) };
-        promised.is_some()
+        let before = std::mem::replace(&mut self.update, Update::Resizing { promised: None });
+        matches!(before, Update::Resizing { promised: Some(_) })
     }
 
     /// Returns the size with which to answer the holder's request, or `None` while a raise is in progress. Without a

@@ -12,7 +12,7 @@ use super::baselines::{Baselines, merge};
 use super::files::Files;
 use super::nodes::Nodes;
 use super::records::{self, Records};
-use crate::fuse::{Device, MappedNodes};
+use crate::fuse::Device;
 
 const FILE: InodeId = InodeId(7);
 
@@ -38,7 +38,7 @@ impl Process {
     fn with_table(memory: OwnedFd, table: RecoveryTable) -> Self {
         let records = Records::open(&table).unwrap();
         let device = Arc::new(Device::null().unwrap());
-        let files = Files::restore(device, &MappedNodes::create().unwrap(), &records).unwrap();
+        let files = Files::restore(device, &records).unwrap();
         let baselines = Arc::new(Baselines::restore(1 << 20, &records, |_| ()).unwrap());
         Self { memory, table, nodes: files.nodes(), files, baselines }
     }
@@ -181,14 +181,7 @@ fn a_process_that_cannot_read_a_record_leaves_all_of_them_for_the_next() {
     let _of_a_later_release = first.table.insert(records::NODE, &[1]).unwrap();
     first.table.close();
     let table = RecoveryTable::open(first.memory.try_clone().unwrap()).unwrap();
-    assert!(
-        Files::restore(
-            Arc::new(Device::null().unwrap()),
-            &MappedNodes::create().unwrap(),
-            &Records::open(&table).unwrap()
-        )
-        .is_err()
-    );
+    assert!(Files::restore(Arc::new(Device::null().unwrap()), &Records::open(&table).unwrap()).is_err());
     assert_eq!([records::NODE, records::FILE].map(|kind| first.saved(kind).len()), [2, 1]);
 }
 

@@ -81,42 +81,6 @@ impl Received<'_> {
         inspections.run(header, find)
     }
 
-    /// Whether this append is seen to come from a call with an offset of its own, which leaves the file position alone.
-    pub fn names_offset(self, inspections: &Inspections) -> bool {
-        self.is_seen(inspections, |write, memory, call| {
-            let ring = memory.in_rings().unwrap_or_default();
-            let is_in_ring = || write.classify_queued_write(memory, &ring).is_some();
-            ring.iter().all(|it| it.offset.is_some() || !write.is_append(it))
-                && match call {
-                    _ if caller::is_io_uring_worker(write.header.pid) => is_in_ring(),
-                    SystemCall::Write(own) if write.is_append(&own) => own.offset.is_some(),
-                    SystemCall::Splice => false,
-                    _ => memory.may_use_io_submit() || is_in_ring(),
-                }
-        })
-    }
-
-    /// Whether the caller is seen to keep the inode lock until this write is answered.
-    pub fn has_lock(self, inspections: &Inspections) -> bool {
-        self.is_seen(inspections, |write, memory, call| {
-            matches!(call, SystemCall::Write(own) if write.classify_sync_write(memory, own, false).is_some())
-                && caller::may_await_answer(write.header.pid)
-        })
-    }
-
-    fn is_seen(
-        self,
-        inspections: &Inspections,
-        look: fn(Received, &CallerMemory, SystemCall) -> bool,
-    ) -> bool {
-        let (write, bytes, thread) = (self.without_bytes(), self.bytes.to_vec(), self.header.pid);
-        let look = move || {
-            let call = find_call(thread, write.caller_waits)?;
-            Some(look(Received { bytes: &bytes, ..write }, &CallerMemory::new(thread), call))
-        };
-        inspections.run(self.header, look) == Some(true)
-    }
-
     fn without_bytes(self) -> Received<'static> {
         let Self { header, request, caller_waits, max_pages, .. } = self;
         Received { header, request, bytes: &[], caller_waits, max_pages }
@@ -156,7 +120,7 @@ impl Received<'_> {
     fn queue(self, memory: &CallerMemory, call: SystemCall, caller_waits: bool) -> Vec<CallerWrite> {
         match call {
             _ if caller::is_io_uring_worker(self.header.pid) => memory.in_rings(),
-            SystemCall::IoSubmit(call) => memory.submitted(call, true).ok(),
+            SystemCall::IoSubmit { list_address, count } => memory.submitted(list_address, count).ok(),
             // A ring's write with `O_DIRECT` needs no worker.
             _ if caller_waits || caller::waits_in_asynchronous_write(self.header.pid) => memory.in_rings(),
             // The request may come from an `io_submit` that has returned, and an old entry may name the same buffer. An
@@ -178,9 +142,7 @@ impl Received<'_> {
         let thread = self.header.pid;
         let is_append = match call {
             SystemCall::Write(write) => self.is_append(&write),
-            SystemCall::Splice | SystemCall::Open | SystemCall::Other if caller::may_await_answer(thread) => {
-                self.has_o_append()
-            }
+            SystemCall::Splice | SystemCall::Other if caller::may_await_answer(thread) => self.has_o_append(),
             _ => return None,
         };
         let is_synchronous = (self.caller_waits && caller::waits_in_synchronous_request(thread))

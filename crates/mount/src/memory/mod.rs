@@ -41,8 +41,6 @@ pub const MIN_MIB: u32 = 48;
 /// The request buffers, and the budgets for large reads and writes.
 pub struct Memory {
     pub buffers: Arc<RequestBuffers>,
-    /// What the entries of io_uring may keep between requests.
-    pub max_spare_entry_bytes: usize,
     reads: Arc<Budget>,
     stalled_reads: Arc<Budget>,
     retries: Arc<Budget>,
@@ -53,19 +51,8 @@ pub struct Memory {
 /// The bytes of a request that has been received and not yet served.
 pub enum HeldRequest {
     Copied(Vec<u8>),
-    InPlace {
-        zero_copy: ZeroCopyBuffer,
-        _credit: Credit,
-    },
-    /// Still in its entry of io_uring.
-    Lent {
-        bytes: &'static [u8],
-        _credit: Credit,
-    },
-    Spilled {
-        file: File,
-        length: usize,
-    },
+    InPlace { zero_copy: ZeroCopyBuffer, _credit: Credit },
+    Spilled { file: File, length: usize },
 }
 
 impl HeldRequest {
@@ -82,7 +69,6 @@ impl HeldRequest {
         let request = match self {
             Self::Copied(bytes) => &bytes[..],
             Self::InPlace { zero_copy, .. } => &zero_copy.bytes,
-            Self::Lent { bytes, .. } => bytes,
             Self::Spilled { file, .. } => {
                 return file.read_exact_at(into, start as u64).map_err(|_| Errno::IO);
             }
@@ -96,7 +82,6 @@ impl Memory {
     pub fn new(bytes: usize, zero_copy_bytes: usize) -> Self {
         Self {
             buffers: RequestBuffers::new(zero_copy_bytes.saturating_add(SPARE_BUFFER_BYTES)),
-            max_spare_entry_bytes: bytes,
             reads: Budget::timed(bytes / 2),
             stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
             retries: Budget::timed(MAX_DATA_BYTES.next_power_of_two()),
@@ -120,42 +105,21 @@ impl Memory {
             buffer.shrink_to(length);
             self.writes.try_take(buffer.resident_bytes())
         });
-        match credit.map_or_else(|| self.spill_or_wait(&buffer[..length], buffer.resident_bytes()), Ok) {
-            Ok(_credit) => HeldRequest::InPlace { zero_copy: buffer.into_zero_copy(length), _credit },
-            Err(spilled) => spilled,
-        }
-    }
-
-    /// As [`Self::hold`], for bytes that cannot be kept past the reply. Calls `free` if they have been spilled.
-    pub fn hold_lent(&self, bytes: &'static [u8], free: impl FnOnce()) -> HeldRequest {
-        if bytes.len() <= SMALL_BYTES {
-            return HeldRequest::Copied(bytes.to_vec());
-        }
-        let cost = bytes.len() - HEADER_BYTES;
-        let credit = self.writes.try_take(cost).map_or_else(|| self.spill_or_wait(bytes, cost), Ok);
-        credit
-            .inspect_err(|_| free())
-            .map_or_else(|spilled| spilled, |_credit| HeldRequest::Lent { bytes, _credit })
-    }
-
-    /// Holds the buffer that `keep` returns, if its `memory_bytes` fit the budget.
-    pub fn try_to_keep(
-        &self,
-        memory_bytes: usize,
-        keep: impl FnOnce() -> Option<Bytes>,
-    ) -> Option<HeldRequest> {
-        let _credit = self.writes.try_take(memory_bytes)?;
-        Some(HeldRequest::InPlace { zero_copy: ZeroCopyBuffer { bytes: keep()?, memory_bytes }, _credit })
-    }
-
-    fn spill_or_wait(&self, bytes: &[u8], cost: usize) -> std::result::Result<Credit, HeldRequest> {
-        match spill(bytes) {
-            Ok(file) => Err(HeldRequest::Spilled { file, length: bytes.len() }),
-            Err(error) => {
-                tracing::debug!("cannot spill a write to a temporary file, so it waits in memory: {error}");
-                self.writes.take_with(cost, |_| Ok(()))
-            }
-        }
+        let _credit = match credit {
+            Some(credit) => credit,
+            None => match spill(&buffer[..length]) {
+                Ok(file) => return HeldRequest::Spilled { file, length },
+                Err(error) => {
+                    tracing::debug!(
+                        "cannot spill a write to a temporary file, so all calls wait behind it: {error}"
+                    );
+                    self.writes
+                        .take_with(buffer.resident_bytes(), |_| Result::Ok(()))
+                        .expect("nothing ends this wait")
+                }
+            },
+        };
+        HeldRequest::InPlace { zero_copy: buffer.into_zero_copy(length), _credit }
     }
 
     /// Gives `serve` the request's bytes, once there is room for them.
@@ -168,7 +132,6 @@ impl Memory {
         match held {
             HeldRequest::Copied(bytes) => serve(&bytes, None, call),
             HeldRequest::InPlace { ref zero_copy, .. } => serve(&zero_copy.bytes, Some(zero_copy), call),
-            HeldRequest::Lent { bytes, .. } => serve(bytes, None, call),
             HeldRequest::Spilled { file, length } => {
                 let _credit =
                     self.writes.take_with(RequestBuffer::resident_for(length), |_| check_interrupt(call))?;
@@ -188,9 +151,9 @@ impl Memory {
         &self,
         length: usize,
         call: &mut Call,
-        mut fill: impl FnMut() -> Result<Vec<Bytes>>,
+        fill: impl Fn() -> Result<Vec<Bytes>>,
     ) -> Result<ReadData> {
-        let mut fill = |credit| Ok(ReadData { parts: fill()?, _credit: credit });
+        let fill = |credit| Ok(ReadData { parts: fill()?, _credit: credit });
         if length <= SMALL_BYTES {
             return fill(None);
         }

@@ -7,8 +7,8 @@
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use catena_client::ZeroCopyBuffer;
-use catena_types::Lendable;
 use memmap2::{Advice, MmapMut, UncheckedAdvice};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
@@ -97,7 +97,7 @@ impl RequestBuffer {
 
     /// Wraps the first `length` bytes. The buffer returns to its pool when the last reference to them is dropped.
     pub fn into_zero_copy(self, length: usize) -> ZeroCopyBuffer {
-        ZeroCopyBuffer { memory_bytes: self.resident_bytes(), bytes: self.freeze_lendable().slice(..length) }
+        ZeroCopyBuffer { memory_bytes: self.resident_bytes(), bytes: Bytes::from_owner(self).slice(..length) }
     }
 
     fn region(&self) -> &Region {
@@ -130,19 +130,12 @@ impl DerefMut for RequestBuffer {
     }
 }
 
-impl Lendable for RequestBuffer {
-    fn forfeit(mut self) {
-        self.region = None;
-    }
-}
-
 impl Drop for RequestBuffer {
     fn drop(&mut self) {
-        let Some(region) = self.region.take() else { return };
         let mut spare = self.pool.spare.lock();
         let kept: usize = spare.iter().map(|region| region.resident_bytes).sum();
-        if kept + region.resident_bytes <= self.pool.max_spare_bytes {
-            spare.push(region);
+        if kept + self.resident_bytes() <= self.pool.max_spare_bytes {
+            spare.extend(self.region.take());
         }
     }
 }

@@ -15,7 +15,7 @@ use zerocopy::IntoBytes;
 
 use super::{MAX_WAIT_FOR_CALLER, Part, PartLimits, SplitCalls};
 use crate::fuse::caller::{self, SystemCall};
-use crate::fuse::caller_memory::{CallerMemory, CallerWrite, Source, Submission};
+use crate::fuse::caller_memory::{CallerMemory, CallerWrite, Source};
 use crate::fuse::segments::Segments;
 use crate::fuse::{Inspections, ThreadState, is_linux_at_least, with_deadline};
 
@@ -34,19 +34,10 @@ pub enum Seen {
     Waiting(WaitingCall),
     /// The request may be asynchronous, and the kernel has queued any further parts.
     Submitted,
-    /// The same, but the caller is waiting for room in that queue. No chunk before the offset `whole_until` lacks a part.
-    QueueFull {
-        whole_until: u64,
-    },
+    /// The same, but the caller is waiting for room in that queue.
+    QueueFull,
     /// The same, but the caller is waiting for the next part's pages. A look ends with this only when its time is up.
     Pinning,
-}
-
-impl Seen {
-    /// The offset up to which parts may be gathered.
-    pub fn whole_until(&self) -> u64 {
-        if let Self::QueueFull { whole_until } = *self { whole_until } else { u64::MAX }
-    }
 }
 
 /// A synchronous call that has several parts.
@@ -65,11 +56,6 @@ impl WaitingCall {
     pub fn copy(&self, offset: u64, into: &mut [u8]) -> Result<usize> {
         self.segments.copy(offset - self.bytes.start, into)
     }
-
-    /// Replaces what a read's buffers hold for `offset` and after. Call it only in an inspection.
-    pub fn replace(&self, memory: &std::fs::File, offset: u64, bytes: &[u8]) -> Option<()> {
-        self.segments.replace(memory, offset - self.bytes.start, bytes).ok()
-    }
 }
 
 impl SplitCalls {
@@ -82,6 +68,9 @@ impl SplitCalls {
         caller_waits: bool,
     ) -> Result<Seen> {
         let (thread, limits) = (part.header.pid, self.limits);
+        if part.is_write() && part.has_o_append() && limits.is_full(part.transfer.size) {
+            refuse_split_ring_append(inspections, part, sample)?;
+        }
         if !caller_waits
             && !is_synchronous(&part)
             && !limits.is_full(part.transfer.size)
@@ -100,21 +89,8 @@ impl SplitCalls {
         let (began, sample) = (Instant::now(), Arc::<[u8]>::from(sample));
         loop {
             let (sample, may_wait) = (sample.clone(), began.elapsed() < MAX_WAIT_FOR_CALLER);
-            let found = inspections.run(part.header, move || inspect(&part, &sample, limits, caller_waits));
-            match found.transpose()? {
+            match inspections.run(part.header, move || inspect(&part, &sample, limits, caller_waits)) {
                 Some((_, Seen::Pinning)) if may_wait => {}
-                Some((_, Seen::QueueFull { .. })) => match self.queue.whole_until(&part) {
-                    Some(whole_until) => return Ok(Seen::QueueFull { whole_until }),
-                    None if may_wait => {}
-                    None => {
-                        tracing::warn!(
-                            thread,
-                            "a call fails with EIO, because the kernel has no room for its parts"
-                        );
-                        self.queue.refuse_after(part, Errno::IO);
-                        return Err(Errno::IO);
-                    }
-                },
                 Some((call, seen)) => {
                     self.note_activity(thread, call);
                     return Ok(seen);
@@ -171,29 +147,18 @@ impl SplitCalls {
 }
 
 /// An io_uring worker of an older kernel sends each part only after the answer to the one before. Its entry is too uncertain
-/// to write ahead from, so a record that other hosts' appends could break is refused. Without its entry, so is one that fills
-/// its request.
-fn may_be_split_ring_append(part: &Part, sample: &[u8], memory: &CallerMemory, limits: PartLimits) -> bool {
-    let (thread, size) = (part.header.pid, part.transfer.size);
-    if !caller::is_io_uring_worker(thread) || !caller::waits_in_synchronous_request(thread) {
-        return false;
-    }
-    let fits = |write: &CallerWrite| memory.is_to(write, part.header.node) && memory.holds(write, 0, sample);
-    let fitting = memory.in_rings().unwrap_or_default().into_iter().filter(fits);
-    let is_split = |write| {
-        let length = memory.length(&write).filter(|&length| length >= size.into())?;
-        Some(length > size.into() && is_append(part, &write))
+/// to write ahead from, but it is reason enough to refuse a record that other hosts' appends could break.
+fn refuse_split_ring_append(inspections: &Inspections, part: Part, sample: &[u8]) -> Result<()> {
+    let (thread, sample) = (part.header.pid, sample.to_vec());
+    let is_split = move || {
+        caller::is_io_uring_worker(thread).then(|| await_sleep(thread, || true))?;
+        let memory = caller::waits_in_synchronous_request(thread).then(|| CallerMemory::new(thread))?;
+        let fits =
+            |write: &CallerWrite| memory.is_to(write, part.header.node) && memory.holds(write, 0, &sample);
+        let lengths = memory.in_rings()?.into_iter().filter(fits).filter_map(|write| memory.length(&write));
+        Some(lengths.filter(|&length| length >= part.transfer.size.into()).min()? > part.transfer.size.into())
     };
-    fitting
-        .filter_map(is_split)
-        .reduce(|all, it| all && it)
-        .unwrap_or(part.has_o_append() && limits.is_full(size))
-}
-
-fn is_append(part: &Part, call: &CallerWrite) -> bool {
-    part.is_write()
-        && (call.flags & libc::RWF_APPEND != 0
-            || (part.has_o_append() && call.flags & libc::RWF_NOAPPEND == 0))
+    if inspections.run(part.header, is_split) == Some(true) { Err(Errno::MSGSIZE) } else { Ok(()) }
 }
 
 fn is_runnable(thread: u32) -> bool {
@@ -218,17 +183,12 @@ impl PartLimits {
     fn may_split(self, call: SystemCall, part: &Part) -> bool {
         let size = u64::from(part.transfer.size);
         match arguments_of(call).map(|arguments| arguments.source) {
-            // An io_uring worker shows the call of the thread that started it.
-            _ if part.is_write() && part.has_o_append() && self.is_full(part.transfer.size) => true,
-            None if call == SystemCall::OnRing => {
-                part.is_write() && (part.has_o_append() || self.is_full(part.transfer.size))
-            }
             Some(Source::Buffer { length, .. }) => length > size,
             Some(Source::Vector { count, .. }) => {
                 count.saturating_mul(2).saturating_add(size / self.page.bytes() as u64)
                     >= self.max_pages as u64
             }
-            None => matches!(call, SystemCall::IoSubmit(_)) && is_synchronous(part),
+            None => matches!(call, SystemCall::IoSubmit { .. }) && is_synchronous(part),
         }
     }
 }
@@ -252,26 +212,18 @@ fn await_sleep(thread: u32, must_sleep: impl Fn() -> bool) -> Option<SystemCall>
         .unwrap_or(Some(SystemCall::Computing))
 }
 
-fn inspect(
-    part: &Part,
-    sample: &[u8],
-    limits: PartLimits,
-    caller_waits: bool,
-) -> Option<Result<(SystemCall, Seen)>> {
+fn inspect(part: &Part, sample: &[u8], limits: PartLimits, caller_waits: bool) -> Option<(SystemCall, Seen)> {
     let (thread, memory) = (part.header.pid, CallerMemory::new(part.header.pid));
     let call = await_sleep(thread, || caller_waits || !memory.may_have_asynchronous_writes())?;
-    if part.is_write() && may_be_split_ring_append(part, sample, &memory, limits) {
-        return Some(Err(Errno::MSGSIZE));
-    }
-    if matches!(call, SystemCall::IoSubmit(_) | SystemCall::OnRing)
+    if matches!(call, SystemCall::IoSubmit { .. } | SystemCall::OnRing)
         && !is_synchronous(part)
         && let Some(seen) = unfinished_submission(part, caller_waits)
     {
-        return Some(Ok((call, seen)));
+        return Some((call, seen));
     }
     let candidates = match call {
-        SystemCall::IoSubmit(call) if is_synchronous(part) => {
-            memory.submitted(call, part.is_write()).unwrap_or_default()
+        SystemCall::IoSubmit { list_address, count } if is_synchronous(part) => {
+            memory.submitted_transfers(list_address, count, part.is_write()).unwrap_or_default()
         }
         SystemCall::Write(_) if !part.is_write() => Vec::new(),
         SystemCall::Read { .. } if part.is_write() => Vec::new(),
@@ -291,7 +243,7 @@ fn inspect(
         _ if is_synchronous(part) => Seen::Whole,
         _ => Seen::Submitted,
     };
-    Some(Ok((call, seen)))
+    Some((call, seen))
 }
 
 /// For a thread in a call that submits requests: what it waits for, if that can come between two parts.
@@ -305,11 +257,7 @@ fn unfinished_submission(part: &Part, caller_waits: bool) -> Option<Seen> {
         || waits_in(&["folio", "page", "userfault"])
         || (part.transfer.flags & libc::O_DIRECT != 0 && waits_in(&["request_wait_answer"]))
         || (caller_waits && waits_in(&["rwsem", "gup"]));
-    if waits_in(&["fuse_get_req"]) {
-        Some(Seen::QueueFull { whole_until: part.transfer.offset })
-    } else {
-        is_pinning.then_some(Seen::Pinning)
-    }
+    if waits_in(&["fuse_get_req"]) { Some(Seen::QueueFull) } else { is_pinning.then_some(Seen::Pinning) }
 }
 
 /// If the kernel would make exactly this request for `call`: the call's offsets, whether it appends, and its buffers.
@@ -321,7 +269,9 @@ fn fit(
     limits: PartLimits,
 ) -> Option<(Range<u64>, bool, Segments)> {
     let position = caller::position_in(part.header.pid, call.descriptor?, part.header.node)?;
-    let is_append = is_append(part, call);
+    let is_append = part.is_write()
+        && (call.flags & libc::RWF_APPEND != 0
+            || (part.has_o_append() && call.flags & libc::RWF_NOAPPEND == 0));
     let start = if is_append { part.transfer.offset } else { call.offset.unwrap_or(position) };
     let in_call = part.bytes().start.checked_sub(start)?..part.bytes().end - start;
     let mut segments = memory.segments(call.source).ok()?;
@@ -346,8 +296,8 @@ fn identify(thread: u32, call: SystemCall) -> CallId {
     let counts =
         counters.lines().filter_map(|line| line.strip_prefix("sysc")?.split_once(' ')?.1.parse::<u64>().ok());
     let [address, length] = match (call, arguments_of(call).map(|arguments| arguments.source)) {
-        (_, Some(Source::Buffer { address, length: count } | Source::Vector { address, count, .. }))
-        | (SystemCall::IoSubmit(Submission { list_address: address, count, .. }), _) => [address, count],
+        (_, Some(Source::Buffer { address, length: count } | Source::Vector { address, count }))
+        | (SystemCall::IoSubmit { list_address: address, count }, _) => [address, count],
         _ => [0, 0],
     };
     let offset = arguments_of(call).and_then(|arguments| arguments.offset).unwrap_or(u64::MAX);

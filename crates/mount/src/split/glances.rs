@@ -28,14 +28,13 @@ impl Glances {
         Arc::new(Self { device, callers: Mutex::default(), is_watched: OnceLock::new() })
     }
 
-    /// `look` may read only the caller's `syscall` and `io`. `None` if the watcher cannot be started, or could
-    /// not reply because the read has come over io_uring.
+    /// `look` may read only the caller's `syscall` and `io`. `None` if the watcher cannot be started.
     pub fn run<T>(self: &Arc<Self>, read: InHeader, look: impl FnOnce() -> T) -> Option<T> {
         let start = || {
             let glances = Arc::downgrade(self);
             std::thread::Builder::new().name("glances".into()).spawn(move || watch(&glances)).is_ok()
         };
-        (!self.device.has_rings() && *self.is_watched.get_or_init(start)).then(|| {
+        self.is_watched.get_or_init(start).then(|| {
             self.callers.lock().insert(read.unique, read.pid);
             let seen = look();
             self.callers.lock().remove(&read.unique);

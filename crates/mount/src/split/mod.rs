@@ -15,7 +15,6 @@
 
 pub mod callers;
 mod glances;
-mod overtaking;
 pub mod progress;
 pub mod queue;
 pub mod steps;
@@ -57,7 +56,7 @@ impl SplitCalls {
         Ok(Self {
             limits,
             progress: ProgressTable::restore(records)?,
-            queue: Queue::new(limits, device.has_rings()),
+            queue: Queue::new(limits),
             is_quiescing: AtomicBool::new(false),
             busy_threads: Mutex::default(),
             glances: Glances::new(device.clone()),
@@ -137,21 +136,8 @@ impl PartLimits {
 
     /// Whether the next parts are awaited, if this one is asynchronous. That would cost a short read more than the read does.
     pub fn gathers(self, part: &Part) -> bool {
-        self.may_go_on(part.transfer.size) && (part.is_write() || self.is_long(part))
-    }
-
-    fn is_followed_by(self, earlier: &Part, later: &Part) -> bool {
-        let call =
-            |part: &Part| (part.header.pid, part.header.opcode, part.transfer.handle, part.transfer.flags);
-        call(earlier) == call(later)
-            && earlier.bytes().end == later.bytes().start
-            && earlier.header.unique < later.header.unique
-            && self.gathers(earlier)
-    }
-
-    /// Whether a call can go on after this request if its segments average a page.
-    fn is_long(self, part: &Part) -> bool {
-        self.may_go_on(part.transfer.size) && self.is_full(part.transfer.size.saturating_mul(2))
+        self.may_go_on(part.transfer.size)
+            && (part.is_write() || self.is_full(part.transfer.size.saturating_mul(2)))
     }
 }
 

@@ -53,8 +53,6 @@ pub struct ProgressTable {
     calls: Mutex<HashMap<u32, Entry>>,
     /// Spares the other requests the lock.
     has_any: AtomicBool,
-    /// The calls that an earlier process began to serve.
-    pub inherited: Vec<CallId>,
     records: Records,
 }
 
@@ -72,7 +70,6 @@ impl ProgressTable {
             records.inherit(SPLIT_CALL).map(|found| found.map(entry)).collect::<Result<_, _>>()?;
         Ok(Self {
             has_any: AtomicBool::new(!calls.is_empty()),
-            inherited: calls.values().map(|entry| entry.progress.call).collect(),
             calls: Mutex::new(calls),
             records: records.clone(),
         })

@@ -9,11 +9,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 use rustix::io::{Errno, Result};
 
-use super::overtaking::{Arrival, Overtaking};
-use super::steps::CHUNK;
 use super::{MAX_WAIT_FOR_CALLER, Part, PartLimits};
 use crate::fuse::Request;
 use crate::fuse::slots::{Slot, SlotWatch};
@@ -36,8 +34,6 @@ struct State {
     entries: HashMap<u32, Vec<Entry>>,
     /// A short last part is received sooner than the long one before it, whose start is in its receiver's slot by then.
     receivers: Vec<SlotWatch>,
-    /// Takes their place over io_uring.
-    overtaking: Option<Overtaking>,
     /// The handles through which a call has been gathered.
     gathering_handles: HashSet<u64>,
     /// By handle: the last part so far of a write that was refused before the kernel had sent all of it.
@@ -49,8 +45,6 @@ struct Entry {
     /// A write's request, once its thread waits.
     held: Option<Arc<HeldRequest>>,
     may_be_early: bool,
-    /// The number of the latest read or write that its caller is known to have sent.
-    latest: u64,
     stage: Stage,
 }
 
@@ -93,16 +87,23 @@ impl State {
     }
 
     fn insert(&mut self, part: Part, may_be_early: bool) {
-        let latest = self.of_thread(&part).map(|it| it.latest).fold(part.header.unique, u64::max);
-        let entry = Entry { part, held: None, may_be_early, latest, stage: Stage::Unserved };
+        let entry = Entry { part, held: None, may_be_early, stage: Stage::Unserved };
         self.entries.entry(part.header.pid).or_default().push(entry);
     }
 }
 
 impl Queue {
-    pub(super) fn new(limits: PartLimits, has_rings: bool) -> Self {
-        let state = Mutex::new(State { overtaking: has_rings.then(Overtaking::default), ..State::default() });
-        Self { limits, state, changed: Condvar::new(), await_receivers: OnceLock::new() }
+    pub(super) fn new(limits: PartLimits) -> Self {
+        Self { limits, state: Mutex::default(), changed: Condvar::new(), await_receivers: OnceLock::new() }
+    }
+
+    fn is_followed_by(&self, earlier: &Part, later: &Part) -> bool {
+        let call =
+            |part: &Part| (part.header.pid, part.header.opcode, part.transfer.handle, part.transfer.flags);
+        call(earlier) == call(later)
+            && earlier.bytes().end == later.bytes().start
+            && earlier.header.unique < later.header.unique
+            && self.limits.gathers(earlier)
     }
 
     /// Call before a request is received into `slot`.
@@ -114,26 +115,14 @@ impl Queue {
     pub fn receive(&self, slot: &Slot, request: Option<&Request>) -> Option<Ticket<'_>> {
         let mut state = self.state.lock();
         state.receivers.retain(|watch| watch.index != slot.index);
-        let (header, part) = (request?.header, Part::of(request?));
-        let arrival = state.overtaking.as_mut().map(|it| it.note(header, part.as_ref(), self.limits));
-        let part = part?;
-        state.of_thread(&part).for_each(|entry| entry.latest = entry.latest.max(part.header.unique));
-        let precedes = |earlier: &Part| self.limits.is_followed_by(earlier, &part);
-        let may_be_early = arrival == Some(Arrival::MayBeEarly)
-            || state.gathering_handles.contains(&part.transfer.handle)
+        let part = Part::of(request?)?;
+        let precedes = |earlier: &Part| self.is_followed_by(earlier, &part);
+        let may_be_early = state.gathering_handles.contains(&part.transfer.handle)
             || state.receivers.iter().filter_map(|watch| watch.new_request(Part::of)).any(|it| precedes(&it));
         let may_be_part =
             may_be_early || self.limits.gathers(&part) || state.unserved(&part).any(|it| precedes(&it.part));
         may_be_part.then(|| {
             state.insert(part, may_be_early);
-            if arrival == Some(Arrival::TooLate) {
-                tracing::warn!(
-                    header.pid,
-                    "a call fails with EIO, because a later part was served without it"
-                );
-                state.gathering_handles.insert(part.transfer.handle);
-                state.entry(&part).into_iter().for_each(|entry| entry.stage = Stage::Served(Err(Errno::IO)));
-            }
             Ticket(self, part)
         })
     }
@@ -159,14 +148,15 @@ impl Queue {
         let Some(entry) = state.entry(part) else { return Turn::Lead };
         entry.held = held.cloned();
         if entry.may_be_early {
-            MutexGuard::unlocked(&mut state, || self.await_earlier_requests(part));
+            drop(state);
+            self.await_receivers.get().inspect(|wait| wait());
+            state = self.state.lock();
         }
         if state.of_thread(part).nth(1).is_some() {
             self.changed.notify_all();
         }
         let turn = loop {
-            let has_leader =
-                state.unserved(part).any(|earlier| self.limits.is_followed_by(&earlier.part, part));
+            let has_leader = state.unserved(part).any(|earlier| self.is_followed_by(&earlier.part, part));
             match state.entry(part).map(|entry| &entry.stage) {
                 Some(Stage::Served(outcome)) => break Turn::Served(outcome.clone()),
                 Some(Stage::Unserved) | None if !has_leader => {
@@ -184,35 +174,9 @@ impl Queue {
         turn
     }
 
-    fn await_earlier_requests(&self, part: &Part) {
-        const BRIEF_WAITS: usize = 20;
-        let number = part.header.unique;
-        for _ in 0..BRIEF_WAITS {
-            let has_all = self.state.lock().overtaking.as_ref().map(|it| it.has_all_until(number));
-            match has_all {
-                Some(true) => return,
-                Some(false) => std::thread::yield_now(),
-                None => break,
-            }
-        }
-        self.await_receivers.get().inspect(|wait| wait());
-        self.state.lock().overtaking.iter_mut().for_each(|it| it.complete_until(number));
-    }
-
-    /// Takes the request out of the queue, and returns true, if it proves to be no later part of a call.
-    pub fn leave_if_alone(&self, part: &Part) -> bool {
-        self.await_earlier_requests(part);
-        let mut state = self.state.lock();
-        let is_alone = state.entry(part).is_some_and(|entry| matches!(entry.stage, Stage::Unserved))
-            && !state.unserved(part).any(|earlier| self.limits.is_followed_by(&earlier.part, part))
-            && !state.refused.contains_key(&part.transfer.handle);
-        drop(state);
-        is_alone.then(|| self.leave(part)).is_some()
-    }
-
     fn lead_unless_refused(&self, state: &mut State, part: &Part) -> Turn {
         match state.refused.get_mut(&part.transfer.handle) {
-            Some((last, errno)) if self.limits.is_followed_by(last, part) => {
+            Some((last, errno)) if self.is_followed_by(last, part) => {
                 *last = *part;
                 Turn::Served(Err(*errno))
             }
@@ -220,28 +184,11 @@ impl Queue {
         }
     }
 
-    /// For a caller that is waiting to send another request: where the parts from `leader` on complete a chunk or their call.
-    pub(super) fn whole_until(&self, leader: &Part) -> Option<u64> {
-        let latest = self.state.lock().entry(leader).map_or(u64::MAX, |entry| entry.latest);
-        self.await_receivers.get().inspect(|wait| wait());
-        let mut state = self.state.lock();
-        let next = |last: &Part| {
-            state.unserved(leader).map(|it| it.part).find(|it| self.limits.is_followed_by(last, it))
-        };
-        let parts = Vec::from_iter(std::iter::successors(Some(*leader), next));
-        let last = parts.last().filter(|last| last.header.unique < latest || !self.limits.is_long(last));
-        last.or(parts.iter().rfind(|part| part.bytes().end.is_multiple_of(CHUNK)))
-            .map(|part| part.bytes().end)
-    }
-
-    /// Takes the parts after `leader` that end by the offset `until`, in order. The kernel must have handed them all out.
-    pub fn gather(&self, leader: &Part, until: u64) -> Vec<Follower<'_>> {
+    /// Takes the parts after `leader`, in order. The kernel must have handed them all out.
+    pub fn gather(&self, leader: &Part) -> Vec<Follower<'_>> {
         self.await_receivers.get().inspect(|wait| wait());
         let (mut state, mut last, mut followers) = (self.state.lock(), *leader, Vec::new());
-        while let Some(next) =
-            state.unserved(leader).find(|later| self.limits.is_followed_by(&last, &later.part))
-            && next.part.bytes().end <= until
-        {
+        while let Some(next) = state.unserved(leader).find(|later| self.is_followed_by(&last, &later.part)) {
             (next.stage, last) = (Stage::Gathered, next.part);
             followers.push(Follower { queue: self, part: last, held: None, outcome: None });
         }
@@ -287,7 +234,6 @@ impl Queue {
         let mut state = self.state.lock();
         state.gathering_handles.remove(&handle);
         state.refused.remove(&handle);
-        state.overtaking.iter_mut().for_each(|it| it.release(handle));
     }
 }
 

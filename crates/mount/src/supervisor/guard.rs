@@ -3,8 +3,7 @@
 //! The kernel fails a mount's calls once `/dev/fuse` has been closed. But a thread that raises a size or drops pages waits
 //! in the kernel for a locked page, keeps the device open meanwhile, and cannot be killed. If the page waits for a request,
 //! that never ends. So the *guard*, a process outside the mount's session that does not have the device, aborts the
-//! connection. So does the next `catena mount` on that directory. Killing a whole service or container kills its guard too, so
-//! `catena guard` does the same from outside.
+//! connection. So does the next `catena mount` on that directory, in case the guard was killed too.
 //!
 //! Invariant: a connection is aborted only if `/proc` shows that a dead process has it open, and that no live one does.
 //! Linux names a descriptor's connection there since 6.16. It does so by a number that passes to a later mount, while old
@@ -20,13 +19,13 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, openat, statat};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
 use super::protocol::{NOTIFY_VARIABLE, SETTINGS_VARIABLE};
 use super::succession::this_program;
-use crate::fuse::{DeviceNumber, is_linux_at_least};
+use crate::fuse::DeviceNumber;
 
 /// Set in a guard, to the number of its connection.
 pub const GUARD_VARIABLE: &str = "CATENA_GUARD";
@@ -100,7 +99,7 @@ impl Connection {
         Ok(false)
     }
 
-    pub fn abort(&self) -> io::Result<()> {
+    fn abort(&self) -> io::Result<()> {
         let file = openat(&self.directory, "abort", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
         File::from(file).write_all(b"1")
     }
@@ -149,27 +148,8 @@ impl Connection {
 pub fn run(number: &str) -> Result<()> {
     rustix::thread::set_name(NAME)?;
     std::env::set_current_dir("/")?;
-    watch(Connection { number: number.parse()?, directory: io::stdin().as_fd().try_clone_to_owned()? })
-}
-
-/// Ends the calls that would hang after all the processes of a mount on `path` have been killed. This guards one such mount after
-/// another, and returns only if it fails.
-pub fn guard_mounts_on(path: &Path) -> Result<()> {
-    ensure!(rustix::process::geteuid().is_root(), "only root can guard a mount");
-    if !is_linux_at_least((6, 16)) {
-        tracing::warn!(
-            "a mount cannot be guarded before Linux 6.16; use `umount -f` after it has been killed"
-        );
-        return Ok(());
-    }
-    loop {
-        DeviceNumber::of_mount_on(path).and_then(Connection::open).map_or(Ok(()), watch)?;
-        std::thread::sleep(POLL_INTERVAL);
-    }
-}
-
-/// Returns once the connection has ended.
-fn watch(connection: Connection) -> Result<()> {
+    let connection =
+        Connection { number: number.parse()?, directory: io::stdin().as_fd().try_clone_to_owned()? };
     let mut unseen_for = Duration::ZERO;
     loop {
         match connection.holder()? {
@@ -190,6 +170,6 @@ fn watch(connection: Connection) -> Result<()> {
     }
 }
 
-pub(super) fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
 }

@@ -6,7 +6,6 @@
 //!
 //! Invariant: at most one serving process has been given the recovery table and can still run.
 
-mod appenders;
 mod backoff;
 mod control;
 pub mod guard;
@@ -21,7 +20,6 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
@@ -39,7 +37,6 @@ use self::process::{Ending, Event, Process, Program};
 use self::protocol::{FIRST, MountOptions, MountState, NOTIFY_VARIABLE, Order, REPLACEMENT, RESTART, Report};
 use self::succession::{Descriptors, Standby, Succession};
 use self::watchdog::Watchdog;
-use crate::fuse::ring::Entry;
 use crate::fuse::{
     Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, keep_answering_destroy, slots,
 };
@@ -73,15 +70,8 @@ pub fn run(
     let mut process = Process::start(Program::current()?, FIRST)?;
     let options = supervisor.await_prepared(&mut process, || Ok(()))?;
     supervisor.resume(&mut process, || Ok(()))?;
-    let mount = Mount::new(mount_point, options, process.wants_rings)?;
-    supervisor.map_entries(&mount.device)?;
-    match supervisor.serve(&mut process, &mount) {
-        // It answers calls before it reports, so files may be open already.
-        Err(error) if error.downcast_ref().is_some_and(Ending::was_killed) => {
-            supervisor.restart(&mut process, &mount)?
-        }
-        outcome => outcome?,
-    }
+    let mount = Mount::new(mount_point, options)?;
+    supervisor.serve(&mut process, &mount)?;
     if let Some(Err(error)) = Connection::open(mount.device_number).map(|it| it.start_guard(settings)) {
         tracing::warn!("calls may hang if this mount is killed, as its guard cannot be started: {error}");
     }
@@ -99,13 +89,10 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
     let mut supervisor =
         Supervisor::new(state.pid_file.map(path_of), settings, descriptors.table, descriptors.slots)?;
     let device = Arc::new(Device::inherit(descriptors.device, negotiated));
-    supervisor.map_entries(&device)?;
     supervisor.oom_score_adjustment = state.oom_score_adjustment;
     supervisor.has_lost_syncfs = state.has_lost_syncfs;
-    supervisor.watchdog = descriptors
-        .mapped_nodes
-        .map(|file| Watchdog::new(file, descriptors.arenas, device.clone(), state.device_number))
-        .transpose()?;
+    supervisor.watchdog =
+        descriptors.mapped_nodes.map(|file| Watchdog::new(file, device.clone())).transpose()?;
     let listener = Listener::bind(state.device_number)?;
 
     let process = adopt();
@@ -125,14 +112,8 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
 
 fn run_until_unmounted(mut supervisor: Supervisor, mut process: Process, mut mount: Mount) -> Result<()> {
     let path = mount.path().to_owned();
-    let connection = Connection::open(mount.device_number);
-    let is_aborted = supervisor.is_aborted.clone();
-    let abort = move || {
-        connection.iter().for_each(|connection| drop(connection.abort()));
-        is_aborted.store(true, Relaxed);
-    };
     if mount.device_number.is_of_block_mount()
-        && let Err(error) = keep_answering_destroy(&mount.device, abort)
+        && let Err(error) = keep_answering_destroy(&mount.device)
     {
         tracing::warn!("umount will wait while no process serves, as no thread can be started: {error}");
     }
@@ -172,9 +153,9 @@ struct Mount {
 }
 
 impl Mount {
-    fn new(mount_point: MountPoint, options: MountOptions, wants_rings: bool) -> Result<Self> {
+    fn new(mount_point: MountPoint, options: MountOptions) -> Result<Self> {
         let request_bytes = crate::request_bytes(options.max_request_kib);
-        let (device, mounted) = mount_point.mount(options.read_only, request_bytes, wants_rings)?;
+        let (device, mounted) = mount_point.mount(options.read_only, request_bytes)?;
         let device_number = mounted.device_number()?;
         let listener = Listener::bind(device_number).context("cannot open the control socket")?;
         Ok(Self {
@@ -218,8 +199,6 @@ struct Supervisor {
     /// The mount must stop: a signal has come, here or to the serving process, or it has been unmounted.
     is_stopping: bool,
     is_unmounted: bool,
-    /// `umount` now waits only until the serving process has given up its entries, which it cannot while it is stopped.
-    is_aborted: Arc<AtomicBool>,
     has_lost_syncfs: bool,
     backoff: Backoff,
     oom_score_adjustment: Option<i32>,
@@ -246,7 +225,6 @@ impl Supervisor {
             has_been_signalled: false,
             is_stopping: false,
             is_unmounted: false,
-            is_aborted: Arc::default(),
             has_lost_syncfs: false,
             backoff: Backoff::default(),
             oom_score_adjustment: oom_score.and_then(|text| text.trim().parse().ok()),
@@ -256,10 +234,6 @@ impl Supervisor {
             standby: None,
             settings,
         })
-    }
-
-    fn map_entries(&self, device: &Device) -> std::io::Result<()> {
-        if device.has_rings() { Entry::map_all(&self.slots) } else { Ok(()) }
     }
 
     /// Returns when the mount must stop, or with an error if the serving process cannot be restarted.
@@ -286,9 +260,6 @@ impl Supervisor {
         let event = process.next_event();
         self.check_signals();
         self.watchdog.iter_mut().for_each(Watchdog::check);
-        if self.is_aborted.load(Relaxed) {
-            self.serving.iter().for_each(|pidfd| _ = pidfd_send_signal(pidfd, Signal::CONT));
-        }
         match event {
             Some(Event::Reported(Report::StopRequested {})) => self.is_stopping = true,
             Some(Event::Reported(Report::Unmounted {})) => {
@@ -316,7 +287,7 @@ impl Supervisor {
         loop {
             match self.next_event(process) {
                 Some(Event::Reported(report)) => return Ok(report),
-                Some(Event::Ended) => bail!(self.end(process)),
+                Some(Event::Ended) => bail!("{}", self.end(process)),
                 None if self.is_stopping => bail!("the mount was asked to stop"),
                 None => go_on()?,
             }
@@ -335,17 +306,7 @@ impl Supervisor {
         go_on: impl Fn() -> Result<()>,
     ) -> Result<MountOptions> {
         match self.await_report(process, go_on)? {
-            Report::Prepared {
-                options,
-                settings,
-                proc_id,
-                reuses_node_lists,
-                serves_rings,
-                wants_rings,
-                ..
-            } => {
-                (process.serves_rings, process.wants_rings) = (serves_rings, wants_rings);
-                process.reuses_node_lists = reuses_node_lists;
+            Report::Prepared { options, settings, proc_id, .. } => {
                 (process.program.settings, process.proc_id) = (settings, proc_id);
                 Ok(options)
             }
@@ -360,10 +321,8 @@ impl Supervisor {
         {
             tracing::warn!("cannot write {}: {error}", path.display());
         }
-        self.watchdog.take_if(|_| !process.reuses_node_lists);
-        let mut descriptors = vec![self.table.as_fd()];
-        descriptors.extend(self.watchdog.as_ref().map(Watchdog::file));
-        process.order(Order::Resume { oom_score_adjustment: self.oom_score_adjustment }, &descriptors);
+        process
+            .order(Order::Resume { oom_score_adjustment: self.oom_score_adjustment }, &[self.table.as_fd()]);
         match self.await_report(process, go_on)? {
             Report::Resumed {} => Ok(()),
             report => Err(unexpected(&report)),
@@ -386,16 +345,11 @@ impl Supervisor {
         descriptors.extend(mount.read_ahead.as_ref().map(AsFd::as_fd));
         self.serving = process.pidfd.clone();
         let state = self.serving.is_some().then(|| self.state_of(mount));
-        process.order(
-            Order::Serve { negotiated: mount.device.negotiated(), mount: state, empties_arenas: true },
-            &descriptors,
-        );
+        process.order(Order::Serve { negotiated: mount.device.negotiated(), mount: state }, &descriptors);
         match self.await_report(process, || Ok(()))? {
             Report::Serving {} => {
                 self.backoff.note_serving(Instant::now());
-                let watch = |file| {
-                    Watchdog::new(file, process.arenas.take(), mount.device.clone(), mount.device_number)
-                };
+                let watch = |file| Watchdog::new(file, mount.device.clone());
                 self.watchdog = process.mapped_nodes.take().map(watch).transpose()?;
                 Ok(())
             }
@@ -409,7 +363,7 @@ impl Supervisor {
         let mut failure = anyhow!("{}", self.end(process));
         mount.check_can_recover().with_context(|| failure.to_string())?;
         // The successor gives up the leases before it can drop any page, and may not reach the cluster at all.
-        self.watchdog.iter().for_each(Watchdog::drop_pages);
+        self.watchdog.take().inspect(Watchdog::drop_pages);
         while !self.is_stopping {
             let Some(pause) = self.backoff.next_pause(Instant::now()) else {
                 return Err(
@@ -481,6 +435,7 @@ impl Supervisor {
             Err(error) => return Err(error.context("the old process did not hand over")),
         }
         process.end();
+        self.watchdog = None;
         let started = self
             .resume(&mut successor, self.release_dying_callers(mount))
             .and_then(|()| self.serve(&mut successor, mount));
@@ -504,7 +459,6 @@ impl Supervisor {
             device: mount.device.as_fd(),
             slots: self.slots.as_fd(),
             mapped_nodes: self.watchdog.as_ref().map(Watchdog::file),
-            arenas: self.watchdog.as_ref().and_then(Watchdog::arenas),
             read_ahead: mount.read_ahead.as_ref().map(AsFd::as_fd),
             metrics_socket: old.socket(),
         };
@@ -526,10 +480,6 @@ impl Supervisor {
             ensure!(began.elapsed() < PREPARE_TIMEOUT, "it did not reach the cluster in {PREPARE_TIMEOUT:?}");
             Ok(())
         })?;
-        ensure!(
-            successor.serves_rings || !mount.device.has_rings(),
-            "that release cannot serve a mount that uses io_uring; unmount, and mount again with it"
-        );
         mount.check_options(&options).map(|()| successor)
     }
 

@@ -83,12 +83,8 @@ pub struct Process {
     /// Known once it has reported [`Report::Prepared`].
     pub proc_id: Option<u32>,
     /// From the same report.
-    pub reuses_node_lists: bool,
     /// The file that came with [`Report::Serving`].
     pub mapped_nodes: Option<OwnedFd>,
-    pub arenas: Option<OwnedFd>,
-    pub serves_rings: bool,
-    pub wants_rings: bool,
     /// `None` for a process that was adopted.
     child: Option<Child>,
     /// `None` before Linux 5.3.
@@ -102,7 +98,6 @@ pub struct Process {
 }
 
 /// How a serving process ended.
-#[derive(Debug)]
 pub struct Ending {
     /// Unknown if the process cannot be waited for yet, and `/proc` does not say.
     pub status: Option<ExitStatus>,
@@ -122,11 +117,7 @@ impl Process {
         Ok(Self {
             program,
             proc_id: None,
-            reuses_node_lists: false,
             mapped_nodes: None,
-            arenas: None,
-            serves_rings: false,
-            wants_rings: false,
             pidfd: pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).ok().map(Arc::new),
             child: Some(child),
             has_ended: false,
@@ -147,11 +138,7 @@ impl Process {
         Self {
             program,
             proc_id,
-            reuses_node_lists: false,
             mapped_nodes: None,
-            arenas: None,
-            serves_rings: false,
-            wants_rings: false,
             child: None,
             pidfd: Some(Arc::new(pidfd)),
             has_ended: false,
@@ -191,7 +178,7 @@ impl Process {
                 None
             }
             Ok((report @ Report::Serving {}, mut descriptors)) => {
-                (self.mapped_nodes, self.arenas) = (descriptors.pop(), descriptors.pop());
+                self.mapped_nodes = descriptors.pop();
                 Some(Event::Reported(report))
             }
             Ok((report, descriptors)) => {

@@ -48,8 +48,7 @@ const MAX_DESCRIPTORS: usize = 8;
 /// From the supervisor to a serving process.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Carries the recovery table's file. No other process uses the table any more. For a successor that
-    /// `reuses_node_lists`, the file that came with the last [`Report::Serving`] follows.
+    /// Carries the recovery table's file. No other process uses the table any more.
     Resume {
         /// The `oom_score_adj` that the mount was started with. The supervisor has lowered its own.
         oom_score_adjustment: Option<i32>,
@@ -60,9 +59,6 @@ pub enum Order {
         /// If given, the process outlives this supervisor, and [starts another](super::succession).
         #[serde(default)]
         mount: Option<MountState>,
-        /// If not, the process must serve no [mappings](crate::bypass::mappings), whose pages could outlive its leases.
-        #[serde(default)]
-        empties_arenas: bool,
     },
     /// Finish the calls in flight, report [`Report::HandedOver`] and exit, or else report [`Report::StillServing`].
     HandOver {},
@@ -83,18 +79,9 @@ pub enum Report {
         /// Always true. The previous release's supervisor reads it.
         #[serde(default)]
         answers_syncfs: bool,
-        /// It can receive requests over io_uring.
-        #[serde(default)]
-        serves_rings: bool,
-        /// A new mount is to use io_uring if it can.
-        #[serde(default)]
-        wants_rings: bool,
-        /// The process heeds the [inflations](crate::fuse::followed_nodes) in its predecessor's list.
-        #[serde(default)]
-        reuses_node_lists: bool,
     },
     Resumed {},
-    /// May carry the [`Arenas`](crate::bypass::mappings::Arenas), and last the file of [`MappedNodes`](crate::fuse::MappedNodes).
+    /// May carry the file of [`MappedNodes`](crate::fuse::MappedNodes).
     Serving {},
     HandedOver {},
     StillServing {

@@ -48,7 +48,6 @@ pub struct Descriptors<File = OwnedFd> {
     pub device: File,
     pub slots: File,
     pub mapped_nodes: Option<File>,
-    pub arenas: Option<File>,
     pub read_ahead: Option<File>,
     pub metrics_socket: Option<File>,
 }
@@ -101,16 +100,11 @@ impl Succession {
     }
 
     fn send(&self, channel: &Channel, pidfd: BorrowedFd, descriptors: &Descriptors<impl AsFd>) -> Result<()> {
-        let Descriptors { table, device, slots, mapped_nodes, arenas, read_ahead, metrics_socket } =
-            descriptors;
-        let files = [table, device, slots]
-            .into_iter()
-            .chain(mapped_nodes)
-            .chain(arenas)
-            .chain(read_ahead)
-            .chain(metrics_socket);
+        let Descriptors { table, device, slots, mapped_nodes, read_ahead, metrics_socket } = descriptors;
+        let files =
+            [table, device, slots].into_iter().chain(mapped_nodes).chain(read_ahead).chain(metrics_socket);
         let sent = Vec::from_iter([pidfd].into_iter().chain(files.map(AsFd::as_fd)));
-        Ok(channel.send(&(self, mapped_nodes.is_some(), arenas.is_some(), read_ahead.is_some()), &sent)?)
+        Ok(channel.send(&(self, mapped_nodes.is_some(), read_ahead.is_some()), &sent)?)
     }
 
     fn command(&self, stage: &str, channel: OwnedFd) -> Command {
@@ -130,10 +124,8 @@ impl Succession {
         // The kernel has named this process after the link from which it was started.
         rustix::thread::set_name(c"catena")?;
         let channel = Channel::on_standard_input()?;
-        let ((mut succession, has_mapped_nodes, has_arenas, has_read_ahead), received): (
-            (Self, bool, bool, bool),
-            _,
-        ) = channel.receive()?;
+        let ((mut succession, has_mapped_nodes, has_read_ahead), received): ((Self, bool, bool), _) =
+            channel.receive()?;
         let mut received = received.into_iter();
         let mut next = || received.next().context("too few descriptors have been sent");
         let pidfd = next()?;
@@ -142,7 +134,6 @@ impl Succession {
             device: next()?,
             slots: next()?,
             mapped_nodes: has_mapped_nodes.then(&mut next).transpose()?,
-            arenas: has_arenas.then(&mut next).transpose()?,
             read_ahead: has_read_ahead.then(&mut next).transpose()?,
             metrics_socket: next().ok(),
         };

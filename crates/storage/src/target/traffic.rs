@@ -18,9 +18,6 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn record(&mut self, inode: InodeId, read_bytes: u64, written_bytes: u64) {
-        if catena_wire::meta::VolumeId::is_log(inode) {
-            return;
-        }
         let position = self.files.iter().position(|(_, file)| file.inode == inode);
         let position = position.unwrap_or_else(|| self.admit(inode));
         let (weight, file) = &mut self.files[position];

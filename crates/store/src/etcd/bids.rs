@@ -9,7 +9,6 @@ use catena_wire::CandidateId;
 use tokio::sync::watch;
 
 use super::messages::{Condition, KeyValue, Operation, Range, Transaction};
-use super::trials::{SharedFlight, Trial};
 use super::{Holder, Role, TIMEOUT};
 use crate::handover::{Bid, Nomination, Verdict};
 use crate::leader::LeaderState;
@@ -22,12 +21,8 @@ impl Role {
     pub(super) async fn bid_against(&self, leader: &Holder) {
         let Some(candidate) = leader.candidate() else { return };
         let Some(stranded_users) = self.check_ins.lock().bid(candidate, Moment::now()) else { return };
-        self.put_bid(leader, &stranded_users.to_be_bytes()).await;
-    }
-
-    pub(super) async fn put_bid(&self, leader: &Holder, bid: &[u8]) {
         let key = [&self.bid_prefix[..], &self.candidate.0.to_be_bytes()].concat();
-        self.put_while_led_by(leader, &key, bid).await;
+        self.put_while_led_by(leader, &key, &stranded_users.to_be_bytes()).await;
     }
 
     pub(super) fn bids(&self) -> Range {
@@ -40,7 +35,6 @@ impl Role {
         holder: Holder,
         state: watch::Sender<LeaderState>,
         is_outbid: Arc<AtomicBool>,
-        flight: SharedFlight,
     ) {
         self.bid_tracker.lock().begin_term(Moment::now());
         while !state.is_closed() && *state.borrow() != LeaderState::Deposed {
@@ -54,33 +48,16 @@ impl Role {
                     users,
                     "handing over to a standby, as nodes that reach it cannot reach this leader"
                 );
-                return self.hand_over(&holder, &state, successor).await;
+                // The successor does not wait for this leader's lease to end, so this leader's validity must end first.
+                state.send_replace(LeaderState::Deposed);
+                let nomination = [holder.term(), successor.0].map(u64::to_be_bytes).concat();
+                return self.put_while_led_by(&holder, &self.nominee_key, &nomination).await;
             }
-            let is_better = |trial: &Trial| {
-                flight.lock().is_some_and(|it| it.is_beaten_by(trial, Moment::now()))
-                    && self.check_ins.lock().do_most_reach(trial.standby, Moment::now())
-            };
-            if let Some(trial) = entries.iter().filter_map(Trial::decode).find(is_better) {
-                tracing::warn!("handing over to a standby, as its link to etcd is much faster");
-                return self.hand_over(&holder, &state, trial.standby).await;
-            }
-            self.announce_if_late(&holder, &flight).await;
-            let slept_at = Moment::now();
             tokio::time::sleep(READ_INTERVAL).await;
-            if Moment::now() - slept_at >= 2 * READ_INTERVAL || catena_wire::has_backlog() {
-                self.bid_tracker.lock().note_overload(Moment::now());
-            }
         }
     }
 
-    async fn hand_over(&self, holder: &Holder, state: &watch::Sender<LeaderState>, successor: CandidateId) {
-        // The successor does not wait for this leader's lease to end, so this leader's validity must end first.
-        state.send_replace(LeaderState::Deposed);
-        let nomination = [holder.term(), successor.0].map(u64::to_be_bytes).concat();
-        self.put_while_led_by(holder, &self.nominee_key, &nomination).await;
-    }
-
-    pub(super) async fn put_while_led_by(&self, holder: &Holder, key: &[u8], value: &[u8]) {
+    async fn put_while_led_by(&self, holder: &Holder, key: &[u8], value: &[u8]) {
         let put = Transaction {
             conditions: vec![Condition::value_is(&self.holder_key, &holder.0)],
             then: vec![Operation::put(key, value)],

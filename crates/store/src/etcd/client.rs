@@ -33,10 +33,6 @@ const SILENT_CONNECTION: Duration = Duration::from_millis(400);
 /// An attempt is given up after this many later ones have been started, which bounds those in flight.
 const ATTEMPTS_IN_FLIGHT: u32 = 24;
 
-/// Copies of a larger request could fill a narrow link, so that none of them would arrive.
-const MAX_SMALL_BYTES: usize = 16 << 10;
-const MAX_PERIODS_BETWEEN_COPIES: u32 = 64;
-
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const TRIAL_TIMEOUT: Duration = Duration::from_millis(125);
@@ -53,7 +49,6 @@ pub struct Cluster {
     tls: Option<PathBuf>,
     /// The member that last answered, for any [`Client`].
     preferred: AtomicUsize,
-    answers: AtomicUsize,
     last_warning: Mutex<Option<Instant>>,
     refused_space_at: Mutex<Option<Instant>>,
 }
@@ -79,7 +74,6 @@ impl Cluster {
             members: members.collect::<anyhow::Result<_>>()?,
             tls: tls.map(Into::into),
             preferred: AtomicUsize::new(0),
-            answers: AtomicUsize::new(0),
             last_warning: Mutex::default(),
             refused_space_at: Mutex::default(),
         })
@@ -217,8 +211,7 @@ impl Client {
         secure(endpoint, self.cluster.tls.as_deref()).map(drop)
     }
 
-    /// Asks until a member answers, moving on to the next one after each `time_limit` without an answer. While etcd
-    /// answers other requests, a large one may only be slow, and so is repeated ever less often.
+    /// Asks until a member answers, moving on to the next one after each `time_limit` without an answer.
     pub async fn call<Query, Answer>(
         &self,
         method: &'static str,
@@ -230,27 +223,15 @@ impl Client {
         Answer: Message + Default + 'static,
     {
         let mut attempts = JoinSet::new();
-        let (mut member, mut periods) = (self.preferred(), 1);
-        'attempts: loop {
-            attempts.spawn(self.clone().attempt(member, method, query.clone(), time_limit * periods));
+        let mut member = self.preferred();
+        loop {
+            attempts.spawn(self.clone().attempt(member, method, query.clone(), time_limit));
             member += 1;
-            let waited = std::mem::replace(&mut periods, 1);
-            for _ in 0..waited {
-                let answers = self.cluster.answers.load(Ordering::Relaxed);
-                match timeout(time_limit, attempts.join_next()).await {
-                    Ok(Some(Ok(Ok(answer)))) => return Ok(answer),
-                    Ok(Some(Ok(Err(status)))) if status.code() == Code::OutOfRange => return Err(Compacted),
-                    Ok(Some(Ok(Err(status)))) if status.code() == Code::DeadlineExceeded && waited > 1 => {}
-                    Ok(_) => {
-                        sleep(PAUSE_AFTER_ERROR).await;
-                        continue 'attempts;
-                    }
-                    Err(_) if self.cluster.answers.load(Ordering::Relaxed) == answers => continue 'attempts,
-                    Err(_) => {}
-                }
-            }
-            if query.encoded_len() > MAX_SMALL_BYTES {
-                periods = MAX_PERIODS_BETWEEN_COPIES.min(2 * waited);
+            match timeout(time_limit, attempts.join_next()).await {
+                Ok(Some(Ok(Ok(answer)))) => return Ok(answer),
+                Ok(Some(Ok(Err(status)))) if status.code() == Code::OutOfRange => return Err(Compacted),
+                Ok(_) => sleep(PAUSE_AFTER_ERROR).await,
+                Err(_) => {}
             }
         }
     }
@@ -273,7 +254,6 @@ impl Client {
             Ok(_) => {
                 self.connections[member].lock().unanswered_since = None;
                 self.cluster.preferred.store(member, Ordering::Relaxed);
-                self.cluster.answers.fetch_add(1, Ordering::Relaxed);
             }
             Err(status) if status.code() == Code::OutOfRange => {}
             Err(status) => self.cluster.log_error(member, status),

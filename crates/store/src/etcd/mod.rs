@@ -4,9 +4,8 @@
 //!
 //! | Key | Holds | Written by |
 //! |---|---|---|
-//! | `office/bid/ID` | how many users reach that standby but not the leader, or its time for a late commit | a standby; an election deletes them |
+//! | `office/bid/ID` | how many users reach that standby but not the leader | a standby; an election deletes them |
 //! | `office/holder` | the term, a random number, and the leader's [`CandidateId`] and address | an election |
-//! | `office/late` | the last commit that was [late](trials) | the leader |
 //! | `office/nominee` | a term, and the standby to which its leader has handed over | that leader |
 //! | `office/pulse` | the [`RenewalTime`] of the latest renewal; nothing before the first | an election, each renewal |
 //! | `serial` | the holder, and how many batches it has committed | an election, each batch |
@@ -25,7 +24,6 @@ mod members;
 mod messages;
 mod renewal;
 mod scan;
-mod trials;
 mod upkeep;
 
 use std::sync::Arc;
@@ -44,7 +42,6 @@ use self::messages::{
     Condition, Operation, Range, RangeAnswer, StatusAnswer, Transaction, TransactionAnswer,
 };
 pub use self::scan::Scan;
-use self::trials::{Flight, LateCommit, SharedFlight};
 pub use self::upkeep::{ETCD_ALARM, ETCD_CONDITIONS};
 use crate::election::{LeaderLease, RENEWAL_INTERVAL, RenewalTime, Watch};
 use crate::handover::{BidTracker, CheckIns, Nomination};
@@ -127,7 +124,6 @@ struct ElectionState {
     sighting: Sighting,
     renewal_time: Option<RenewalTime>,
     nomination: Option<Nomination>,
-    late_commit: Option<LateCommit>,
 }
 
 /// How far etcd had come at one read of the election's keys.
@@ -161,7 +157,6 @@ pub struct Role {
     holder_key: Vec<u8>,
     bid_prefix: Vec<u8>,
     nominee_key: Vec<u8>,
-    late_commit_key: Vec<u8>,
     renewal_key: Vec<u8>,
     serial_key: Vec<u8>,
     data_prefix: Vec<u8>,
@@ -185,7 +180,6 @@ impl Role {
             holder_key: key("office/holder"),
             bid_prefix: key("office/bid/"),
             nominee_key: key("office/nominee"),
-            late_commit_key: key("office/late"),
             renewal_key: key("office/pulse"),
             serial_key: key("serial"),
             data_prefix: key("data/"),
@@ -233,9 +227,9 @@ impl Role {
         min_term: u64,
         check: impl Fn() -> F,
     ) -> Result<Leader, E> {
-        let (mut watch, mut last, mut last_renewal, mut last_tried) = (Watch::default(), None, None, None);
+        let (mut watch, mut last, mut last_renewal) = (Watch::default(), None, None);
         loop {
-            let ElectionState { holder: current, sighting, renewal_time, nomination, late_commit } =
+            let ElectionState { holder: current, sighting, renewal_time, nomination } =
                 self.read_election().await;
             let silent = watch.saw(sighting.renewal_revision as u64, renewal_time, Moment::now());
             if last.replace(sighting).is_some_and(|last| sighting.shows_renewal_since(last)) {
@@ -259,11 +253,6 @@ impl Role {
                     }
                 }
             }
-            if let Some(commit) =
-                late_commit.filter(|it| it.term == current.term() && last_tried.replace(*it) != Some(*it))
-            {
-                tokio::spawn(self.clone().run_trial(current.clone(), commit));
-            }
             tokio::join!(self.bid_against(&current), tokio::time::sleep(RENEWAL_INTERVAL));
         }
     }
@@ -286,7 +275,6 @@ impl Role {
             sighting: Sighting { raft_term: answer.header.raft_term, renewal_revision },
             renewal_time: renewal.and_then(|entry| decode_renewal_time(&entry.value)),
             nomination: find(&self.nominee_key).and_then(|entry| bids::decode_nomination(&entry.value)),
-            late_commit: find(&self.late_commit_key).and_then(|entry| LateCommit::decode(&entry.value)),
         }
     }
 
@@ -313,9 +301,9 @@ impl Role {
     fn become_leader(self: &Arc<Self>, holder: Holder, inherited_anchor: Moment) -> Leader {
         let state = watch::Sender::new(LeaderState::Elected(LeaderLease::default()));
         let committer = Committer::new(self, &holder);
-        let (confirmed, flight) = (committer.confirmed.clone(), committer.flight.clone());
+        let confirmed = committer.confirmed.clone();
         let leader = Leader::new(holder.term(), inherited_anchor, state.clone(), Backend::Etcd(committer));
-        tokio::spawn(self.clone().answer_bids(holder.clone(), state.clone(), leader.outbid.clone(), flight));
+        tokio::spawn(self.clone().answer_bids(holder.clone(), state.clone(), leader.outbid.clone()));
         let role = self.clone();
         let renewal = move |asked, raft_term| {
             let mut renewal = role.renewal(&holder, asked, raft_term);
@@ -383,28 +371,17 @@ pub struct Committer {
     batches: u64,
     /// How many of them etcd has confirmed.
     confirmed: Arc<AtomicU64>,
-    flight: SharedFlight,
 }
 
 impl Committer {
     fn new(role: &Arc<Role>, holder: &Holder) -> Self {
-        Self {
-            role: role.clone(),
-            holder: holder.clone(),
-            batches: 0,
-            confirmed: Arc::default(),
-            flight: Arc::default(),
-        }
+        Self { role: role.clone(), holder: holder.clone(), batches: 0, confirmed: Arc::default() }
     }
 
     pub async fn commit(&mut self, batch: &Batch) -> Result<(), Deposed> {
         let time_limit =
             TIMEOUT + TIMEOUT_PER_KEY * batch.len() as u32 + TIMEOUT_PER_KIB * (batch.bytes() >> 10) as u32;
-        let commit =
-            LateCommit { term: self.holder.term(), number: self.batches, bytes: batch.bytes() as u64 };
-        *self.flight.lock() = Some(Flight::new(commit, Moment::now()));
         let answer = self.role.transact(&self.transaction(batch), time_limit).await;
-        *self.flight.lock() = None;
         self.batches += 1;
         let applied = answer.succeeded || answer.value() == Some(&self.holder.serial(self.batches));
         if !applied {

@@ -7,7 +7,6 @@ mod frame;
 mod frame_budget;
 mod leader;
 mod race;
-mod simulated;
 
 use std::sync::Arc;
 
@@ -23,7 +22,6 @@ pub use leader::LeaderClient;
 pub use race::HedgedCaller;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use simulated::SimulatedNetwork;
 
 use crate::Peer;
 

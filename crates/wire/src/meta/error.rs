@@ -207,9 +207,6 @@ pub enum Error {
         "this host and another both have unsynced stores to mappings of the file; call msync, and try again"
     )]
     StoresInTheWay,
-    /// An [`OrderWrite`](super::Operation::OrderWrite) must be made as any other write to a shared file.
-    #[error("the write cannot be ordered at the end of the file")]
-    NotAtEnd,
 }
 
 impl Error {
@@ -246,7 +243,6 @@ impl Error {
             | Self::SessionEnded
             | Self::Recalled
             | Self::NeedsOwnership
-            | Self::NotAtEnd
             | Self::Revoked
             | Self::Withdrawn
             | Self::Unfinished

@@ -1,9 +1,8 @@
 //! Inodes, entries and locks, as clients see them.
 
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use catena_os::clock;
 use catena_types::InodeId;
 use serde::{Deserialize, Serialize};
 
@@ -42,16 +41,6 @@ impl VolumeId {
         self.inode(1)
     }
 
-    /// No file has this number. Its chunks hold the older part of the volume's log, and no client may use them.
-    pub const fn log_inode(self) -> InodeId {
-        self.inode(catena_types::Era::NUMBERS_END)
-    }
-
-    /// Whether `inode` is the [`Self::log_inode`] of some volume.
-    pub fn is_log(inode: InodeId) -> bool {
-        inode == Self::of(inode).log_inode()
-    }
-
     /// A path from the volume's root, as operators are shown it.
     pub fn show_path(self, path: &[u8]) -> String {
         let prefix = if self.0 == 0 { String::new() } else { format!("volume {}: ", self.0) };
@@ -82,7 +71,7 @@ impl std::fmt::Display for Timestamp {
 impl Timestamp {
     /// Reads this machine's clock.
     pub fn now() -> Self {
-        let since = clock::wall_time().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let since = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         Self { seconds: since.as_secs() as i64, nanoseconds: since.subsec_nanos() }
     }
 }
@@ -213,7 +202,8 @@ pub struct AttributeChanges {
     pub accessed: Option<SetTime>,
     /// The modification time.
     pub modified: Option<SetTime>,
-    /// Clears set-ID bits from the mode that the inode has by then. `permissions` is then ignored.
+    /// Clears set-ID bits from the mode that the inode has by then. `permissions` is then ignored: it holds the
+    /// sender's own result, for a meta server of protocol 7.
     pub clear_set_id: Option<SetIdRule>,
     /// The owners for which the host has checked the caller's permission. If the inode has others, nothing changes, and
     /// the answer is [`Error::OwnersChanged`](super::Error::OwnersChanged).
@@ -223,9 +213,6 @@ pub struct AttributeChanges {
     /// uses no lease mode meanwhile. If the call fails, other writers wait until the caller has answered a recall.
     #[serde(default)]
     pub then_own: bool,
-    /// The caller owns the file, so the size in the reply need not be exact.
-    #[serde(default)]
-    pub is_from_owner: bool,
 }
 
 /// The user and the group that own an inode.

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use catena_types::lease_times::DIRECTORY_LEASE;
 use catena_types::{Epoch, InodeId, Layout, Origins};
 use serde::{Deserialize, Serialize};
 
 use super::Attributes;
 
+/// A directory's `Cached` lease ends this long after the call that got it was *sent*, so that a dead client
+/// cannot hold up creates.
+pub const DIRECTORY_LEASE: Duration = Duration::from_secs(1);
 /// A client releases a shared lease that it has not used for this long (for `SharedWrite`, not written under). The file
 /// can then be cached or owned again.
 pub const SHARED_IDLE: Duration = Duration::from_secs(1);
@@ -95,37 +97,13 @@ pub enum Purpose {
     Write,
 }
 
-/// What a client has a file open for, as far as that limits the buffering of other clients. Each variant includes those
-/// before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Interest {
-    /// No descriptor can write.
-    #[default]
-    None,
-    /// Some descriptor can write.
-    Writes,
-    /// Some descriptor was opened to append, or has appended.
-    Appends,
-}
-
-impl Interest {
-    /// From the two flags that messages have.
-    pub fn new(writes: bool, appends: bool) -> Self {
-        match (writes, appends) {
-            (_, true) => Self::Appends,
-            (true, false) => Self::Writes,
-            (false, false) => Self::None,
-        }
-    }
-}
-
 /// Which writes may have returned on an owner without being durable. Meta concludes from it what is lost with the owner.
 /// Each variant includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Unsynced {
     /// None. The owner may still buffer stores to a mapping, and changes that are durable before they return.
     Nothing,
-    /// Appends, without which the file can still be renamed. The previous release takes this for `Writes`.
+    /// No longer sent. Where it is stored, it counts as `Writes`.
     Appends,
     /// Any write.
     #[default]
@@ -195,16 +173,6 @@ pub struct InodeInfo {
     /// With a grant: the file has no gaps, so a chunk that ends before the file does has lost bytes.
     #[serde(default)]
     pub is_dense: bool,
-    /// Another client is expected to extend the file, so a reader had better not follow its size.
-    #[serde(default)]
-    pub is_growing: bool,
-    /// In the reply to a `Locate`: for this long after the call arrived, bytes are only appended to the file's last chunk,
-    /// until that is full.
-    #[serde(default)]
-    pub steady_ms: u32,
-    /// The client's [tree lease](super::TreePage) covers the inode. If not, pages with a lower serial no longer count for it.
-    #[serde(default)]
-    pub is_covered: bool,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.
@@ -260,16 +228,6 @@ pub enum Notice {
         /// The use that is in question.
         purpose: Purpose,
     },
-    /// A call needs the end of a file on which this client has an append lease. Answer with `ReturnAppendLease`, even if
-    /// the grant has not arrived, and ignore that grant.
-    RecallAppends {
-        /// The inode concerned.
-        inode: InodeId,
-        /// Orders this notice among the volume's grants and notices.
-        serial: Serial,
-        /// The lease that is recalled.
-        lease: Serial,
-    },
 }
 
 impl Notice {
@@ -281,7 +239,6 @@ impl Notice {
             | Self::QueryLocks { serial, .. }
             | Self::QueryOpens { serial, .. }
             | Self::SizeChanged { serial, .. }
-            | Self::RecallAppends { serial, .. }
             | Self::RecallRange { serial, .. } => *serial,
         }
     }
@@ -306,9 +263,6 @@ pub struct Recall {
     /// Only readers want the file. The owner may answer with a `Commit` that keeps `Cached`, and no release.
     #[serde(default)]
     pub may_stay_cached: bool,
-    /// The file is likely to be removed soon. A client that forgets it now needs no notice of that.
-    #[serde(default)]
-    pub expects_removal: bool,
 }
 
 /// Gives up rights, which the client has stopped using *before* it sends this. Safe to repeat.
@@ -334,8 +288,6 @@ pub struct Release {
     /// Unless zero, the client has the file open for writing: see [`SetWriter`](super::Operation::SetWriter).
     #[serde(default)]
     pub writer_report: u64,
-    /// As in that operation.
-    pub appends: Option<bool>,
 }
 
 /// One hold, as a client presents it in a `Join` in order to keep it.
@@ -352,7 +304,7 @@ pub struct Claim {
     pub mode: LeaseMode,
     /// The client has a lock on the inode, and no call in flight that would drop it.
     pub locked: bool,
-    /// The client's interest is [`Interest::Appends`].
+    /// As in [`SetAppender`](super::Operation::SetAppender).
     #[serde(default)]
     pub is_appender: bool,
     /// The client follows the file's size.

@@ -33,7 +33,7 @@
 //! wait for long, behind a dead client's lease: polls, not timeouts, tell whether the leader is alive. A client that
 //! stops waiting for a change must [withdraw](Call::withdraw) it, or the change could overtake later calls.
 //!
-//! The exceptions are [`Operation::OrderAppend`] and its relatives, which are answered before they are durable.
+//! The exceptions are [`Operation::OrderAppend`] and `OrderDirectAppend`, which are answered before they are durable.
 //! The client keeps the record, and counts the call as in flight, until meta reports the record durable. Meanwhile
 //! every `Join` lists the record.
 //!
@@ -45,15 +45,14 @@ mod inode;
 mod lease;
 mod requester;
 mod snapshot;
-mod tree_page;
 mod usage;
 mod view_page;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::heartbeat::Lineage;
-pub use catena_types::lease_times::{POLL_WAIT, SESSION_LEASE};
 use catena_types::{
     ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Place, Run, Stripe, Write,
 };
@@ -64,7 +63,6 @@ pub use lease::*;
 pub use requester::*;
 use serde::{Deserialize, Serialize};
 pub use snapshot::*;
-pub use tree_page::*;
 pub use usage::*;
 pub use view_page::*;
 
@@ -72,15 +70,17 @@ use crate::manager::ServiceKind;
 use crate::storage;
 use crate::{CheckIn, CheckInAck, Elected, Service};
 
+/// How long a client may rely on its leases after sending a poll or a join that succeeded.
+pub const SESSION_LEASE: Duration = Duration::from_secs(10);
+/// A poll with nothing to report is answered after this long.
+pub const POLL_WAIT: Duration = Duration::from_millis(400);
 /// Set in the [`ClientId`] of a mount. Meta limits mounts' sessions separately, so that other clients cannot use them
 /// all up.
 pub const MOUNT_BIT: u64 = 1 << 62;
 /// The longest record that [`Operation::Append`] takes. A longer one needs [`Operation::OrderDirectAppend`].
 pub const MAX_APPEND_BYTES: usize = 1 << 20;
-/// The longest record that [`Operation::OrderDirectAppend`] takes. Before protocol version 9 it was 16 MiB.
-pub const MAX_DIRECT_APPEND_BYTES: u64 = 16 << 30;
-/// The most that a client may buffer under one [append lease](Reply::OrderedAndLeased).
-pub const APPEND_LEASE_BYTES: usize = 128 << 10;
+/// The longest record that [`Operation::OrderDirectAppend`] takes.
+pub const MAX_DIRECT_APPEND_BYTES: u64 = 16 << 20;
 /// The longest range that one [`Operation::Reserve`] covers.
 pub const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// The most claims or releases to put in one request.
@@ -209,16 +209,6 @@ pub enum Request {
         /// The server then goes on without them.
         dismiss: bool,
     },
-    /// Asks whether this version of a chain that withholds reads may serve the chunk all the same. Answered by `Done` if so,
-    /// and otherwise with [`Error::Busy`]. Needs no session.
-    CheckSettled(DoubtQuery),
-    /// As `FilesOnChains`, without the files that those chains may serve while they are unproven.
-    UnsettledFiles {
-        /// The unproven chains.
-        chains: Vec<ChainId>,
-        /// Where the last page ended.
-        after: Option<SearchCursor>,
-    },
 }
 
 /// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy
@@ -283,8 +273,6 @@ pub struct PendingAppend {
     pub bytes: Bytes,
     /// The record's length, if it was sent by [`Operation::OrderDirectAppend`].
     pub direct_length: Option<u64>,
-    /// As in [`Operation::OrderWrite`].
-    pub offset: Option<u64>,
 }
 
 /// The answer to a [`Join`]: what the session has kept, and what it has lost.
@@ -308,7 +296,7 @@ pub struct Joined {
 }
 
 /// Renews the session, and waits for notices.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Poll {
     /// The session's identity.
     pub client: ClientId,
@@ -316,12 +304,6 @@ pub struct Poll {
     pub join_serial: Serial,
     /// The serial of the last notice received, or zero. Meta sends all later notices, even if it has sent them before.
     pub received: Serial,
-    /// The `stamp` of the last [`Reply::Notices`] since the join, or zero. A client that sends this also heeds
-    /// `is_renewal_withheld`.
-    pub echo: Option<u64>,
-    /// The sequence numbers of calls whose callers have been killed. Meta treats each as [withdrawn](Call::withdraw).
-    #[serde(default)]
-    pub abandoned: Vec<u64>,
 }
 
 /// An [`Operation`], with what meta needs to apply it exactly once however often it is retried.
@@ -342,7 +324,7 @@ pub struct Call {
     pub operation: Operation,
     /// The client no longer wants the call, of which earlier copies may be waiting at meta or in the network. If the
     /// call has taken effect, it is answered as usual. A direct append has not until it is published. Otherwise it fails
-    /// with [`Error::Withdrawn`] or [`Error::Unfinished`].
+    /// with [`Error::Withdrawn`] or [`Error::Unfinished`]. A leader of protocol version 7 carries the call out.
     #[serde(default)]
     pub withdraw: bool,
 }
@@ -474,10 +456,6 @@ pub enum Operation {
         mode: RenameMode,
         /// The user whose permissions meta checks.
         requester: Requester,
-        /// The client has released its lease on `new_parent` with this call, and wants it back. The answer may then be a
-        /// [`Reply::Created`], in which `info` describes that directory too.
-        #[serde(default)]
-        renew_parent: bool,
     },
     /// Makes the root of another volume appear under this name. This cannot be undone.
     Graft {
@@ -495,9 +473,6 @@ pub enum Operation {
         inode: InodeId,
         /// The attributes to change, and their new values.
         changes: AttributeChanges,
-        /// A directory and a name that the client would like to keep cached. If they still lead to the inode, the answer
-        /// may be a [`Reply::Found`].
-        entry: Option<(InodeId, Name)>,
     },
     /// Reads an extended attribute. Answered with [`Reply::Bytes`].
     GetXattr {
@@ -539,9 +514,6 @@ pub enum Operation {
         inode: InodeId,
         /// The commit that counts if the chunk arrives.
         proposal: Proposal,
-        /// Attributes other than the size, to set in the same commit. The answer is then as for `SetAttributes` from an
-        /// owner, or [`Error::Recalled`], with nothing changed, if a lease is in the way.
-        changes: Option<AttributeChanges>,
     },
     /// Comes before an owner's write that would take the file's allocated size past its [`InodeInfo::quota_grant`].
     /// Answered with [`Reply::QuotaGrant`], or [`Error::Recalled`] if the ownership has ended.
@@ -578,8 +550,7 @@ pub enum Operation {
     FinishWrite {
         /// The inode that the operation applies to.
         inode: InodeId,
-        /// The range of a reservation whose bytes are now all on their chains. Meta grows the file over them. An empty range
-        /// gives back the reservation that begins there. Either nothing of it has been sent, or later bytes are buffered under a range lease.
+        /// The range of a reservation whose bytes are now all on their chains. Meta grows the file over them.
         #[serde(with = "catena_types::as_pair")]
         reserved: Option<Range<u64>>,
     },
@@ -787,7 +758,8 @@ pub enum Operation {
         #[serde(default)]
         has_dropped_pages: bool,
     },
-    /// Only the previous release sends this, in place of `appends` in [`Self::SetWriter`].
+    /// Says whether the client has a descriptor that appends to the file. While it has, no other client may buffer
+    /// writes to the file. Waits for those that have returned already.
     SetAppender {
         /// The file that is open.
         inode: InodeId,
@@ -835,8 +807,8 @@ pub enum Operation {
         #[serde(with = "catena_types::as_pair")]
         bytes: Range<u64>,
     },
-    /// Reports the client's [`Interest`] in the file. Waits for the writes that other clients have buffered, and may buffer
-    /// no longer.
+    /// Says whether the client has the file open for writing. While it has, other clients may buffer writes to the file
+    /// only under range leases. Waits for any others that have returned already.
     SetWriter {
         /// The file that is open.
         inode: InodeId,
@@ -844,8 +816,6 @@ pub enum Operation {
         is_writer: bool,
         /// Rises with each of a client's reports, which can overtake each other.
         report: u64,
-        /// Whether one of the descriptors appends. The previous release does not say.
-        appends: Option<bool>,
     },
     /// Fails with [`Error::TextBusy`] if any client has the file open for the other purpose, and is otherwise answered with
     /// [`Reply::InodeInfo`]. A client may go on executing the file without asking until it reports that it does not.
@@ -865,89 +835,13 @@ pub enum Operation {
         /// The client has the file open for the purpose in the notice, or is opening it.
         is_open: bool,
     },
-    /// As [`Self::OrderAppend`], but the answer may be [`Reply::OrderedAndLeased`]. Needs `Feature::QuickLogs`.
-    OrderWrite {
-        /// The inode that the operation applies to.
-        inode: InodeId,
-        /// For a write that is no append. The answer is [`Error::NotAtEnd`] unless the record can be ordered there.
-        offset: Option<u64>,
-        /// The record.
-        bytes: Bytes,
-        /// The serial of the client's oldest pending append to this file, if there is one.
-        oldest_pending: Option<Serial>,
-    },
-    /// Ends an append lease, unless it has ended already. The record is pending, with the lease's serial as its own.
-    ReturnAppendLease {
-        /// The inode that the operation applies to.
-        inode: InodeId,
-        /// From [`Reply::OrderedAndLeased`].
-        lease: Serial,
-        /// All that was written under the lease, which may be nothing.
-        bytes: Bytes,
-    },
-    /// Answered once no later leader would take the client's end for a loss of writes that are durable by now.
-    SettleWrites {
-        /// No release that reports a loss is on its way. So nothing was written under an ownership that the client lacks.
-        has_reported_losses: bool,
-    },
-    /// Asks for the size that the file will have once the appends that have returned are written. Answered at once with
-    /// [`Reply::Appended`], whose `offset` is that size, or with [`Reply::Done`] if only [`Want::Status`] can tell.
-    OrderedSize {
-        /// The file.
-        inode: InodeId,
-    },
-    /// As [`Self::AnnounceSize`] with no `end`, but its answer has no information that would have to wait for a commit. Fails
-    /// with [`Error::NotFound`] if no other client follows.
-    AnnounceAppend {
-        /// The file.
-        inode: InodeId,
-    },
-    /// Asks for a [`TreePage`] of a live directory, and extends the client's tree lease to that directory. The answer is
-    /// [`Reply::Done`] if the directory is changing. Needs `Feature::TreeLeases`.
-    LeasePage {
-        /// The directory that the operation applies to.
-        directory: InodeId,
-        /// Zero, or the `next` of the previous page.
-        from: u64,
-    },
-    /// Takes a directory out of the client's tree lease. The client no longer relies on any of its pages.
-    ReturnPages {
-        /// The directory that the operation applies to.
-        directory: InodeId,
-        /// Of the last page that the client has seen. If it has been sent a later one, nothing changes.
-        serial: Serial,
-    },
-    /// As [`Self::List`], but the answer is a [`TreePage`] that covers nothing and lacks `.`. Meta encodes it once for all
-    /// clients. Since protocol version 9.
-    ListPage {
-        /// The directory that the operation applies to.
-        directory: InodeId,
-        /// The cookie of the last entry that the client has.
-        after: u64,
-    },
 }
 
 impl Operation {
-    /// Whether this change takes effect only while its client is known to hear meta, so that a killed caller need not wait
-    /// for the answer. The client must stay right whether or not such a call has taken effect.
-    pub fn may_be_abandoned(&self) -> bool {
-        use Operation::*;
-        match self {
-            SetAttributes { changes, .. } => !changes.then_own,
-            Create { .. } | Link { .. } | Remove { .. } | Rename { .. } | Lock { .. } => true,
-            SetXattr { .. } | RemoveXattr { .. } | Preallocate { .. } | Deallocate { .. } => true,
-            Append { .. } | OrderAppend { .. } | OrderWrite { .. } | OrderDirectAppend { .. } => true,
-            Reserve { .. } | FinishWrite { .. } | LeaseRange { .. } => true,
-            _ => false,
-        }
-    }
-
     /// The bytes of an append.
     pub fn record(&self) -> Option<&Bytes> {
         match self {
-            Self::Append { bytes, .. } | Self::OrderAppend { bytes, .. } | Self::OrderWrite { bytes, .. } => {
-                Some(bytes)
-            }
+            Self::Append { bytes, .. } | Self::OrderAppend { bytes, .. } => Some(bytes),
             _ => None,
         }
     }
@@ -1028,9 +922,6 @@ pub struct Leased {
 ///
 /// The file must have no chunk, and be shorter than one. The owner sends no commit until it has the answer, and
 /// its next one either abandons the file or binds the first chunk.
-///
-/// With `Feature::QuickLogs`, the write may instead append within the file's last chunk. A further proposal then says
-/// that the one before has landed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     /// The epoch of the owner's lease, which is also the chunk's generation.
@@ -1069,16 +960,6 @@ pub enum AfterCommit {
     /// As `Release`, when a chunk write may still land or has left bytes past `size`. Meta fences the file and removes
     /// those bytes.
     Abandon,
-    /// As `Keep`, but the owner has buffered more since, and goes on under the same `ResumeWriting` and quota grant. Needs
-    /// `Feature::QuickLogs`.
-    KeepBuffering,
-}
-
-impl AfterCommit {
-    /// Whether the client is no longer the owner afterwards.
-    pub fn ends_ownership(self) -> bool {
-        !matches!(self, Self::Keep | Self::KeepBuffering)
-    }
 }
 
 /// A successful answer. Each [`Request`] and [`Operation`] says which variant it gets.
@@ -1095,20 +976,6 @@ pub enum Reply {
         /// The client should forget idle inodes beyond this many, because it must claim every hold again from a new
         /// leader.
         max_holds: u32,
-        /// The leader's clock in nanoseconds, for [`Poll::echo`].
-        stamp: Option<u64>,
-        /// This answer does not extend the lease, because the client has only just returned from a silence.
-        #[serde(default)]
-        is_renewal_withheld: bool,
-        /// Lets the client [extend its leases](catena_types::extension) if meta stops answering.
-        token: Option<catena_types::extension::Token>,
-        /// No notice is left behind. So the directories that the tree lease still covers after these notices do not change
-        /// for a [`DIRECTORY_LEASE`] from when the poll was sent.
-        #[serde(default)]
-        renews_directories: bool,
-        /// How much the client's owners may then write beyond their grants, in all.
-        #[serde(default)]
-        outage_room: u64,
     },
     /// An inode's attributes, and the leases granted on it.
     InodeInfo(Box<InodeInfo>),
@@ -1151,7 +1018,7 @@ pub enum Reply {
     /// Answers [`Operation::TestLock`] with a conflicting lock, if there is one.
     Conflict(Option<Lock>),
     /// How full the volume is, and its limits.
-    Usage(Box<Usage>),
+    Usage(Usage),
     /// Answers [`Request::CheckIn`].
     CheckInAck(CheckInAck),
     /// The storage server's answer. If there is none, the write may yet take effect.
@@ -1212,16 +1079,6 @@ pub enum Reply {
     Verdict(Verdict),
     /// Answers [`Request::AwaitedWitnesses`], with the drives' names.
     Witnesses(Vec<String>),
-    /// As `Ordered`, with an *append lease*: the client may gather [`APPEND_LEASE_BYTES`] of further writes of the same
-    /// kind in one record, which has the next place. It sends that in an [`Operation::ReturnAppendLease`] or a [`Join`].
-    OrderedAndLeased {
-        /// The position of the record that was sent.
-        ordered: Ordered,
-        /// The position of the next.
-        lease: Serial,
-    },
-    /// Answers [`Operation::LeasePage`].
-    TreePage(TreePage),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

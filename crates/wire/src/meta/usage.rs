@@ -3,7 +3,7 @@
 //! A *quota* is the operator's choice, and exceeding it is `EDQUOT`. *Capacity* is what the meta servers and their
 //! store can carry, and exceeding it is `ENOSPC`.
 
-use catena_types::{FormatLevel, InodeId};
+use catena_types::FormatLevel;
 use serde::{Deserialize, Serialize};
 
 /// From this share of a limit on, the operator is warned.
@@ -82,15 +82,6 @@ pub struct Usage {
     /// The chains on which files of the volume may be in doubt, counted once for each rollback or restore.
     #[serde(default)]
     pub chains_in_doubt: u64,
-    /// Some file, live or in a snapshot, lacks bytes that a restore could not bring back.
-    #[serde(default)]
-    pub has_lost_files: bool,
-    /// The files that cannot be renamed or linked, because of [dropped writes](super::Error::DroppedWrites).
-    #[serde(default)]
-    pub incomplete_files: u64,
-    /// Those of them that were created last, followed by zeros if there are fewer.
-    #[serde(default)]
-    pub newest_incomplete: [InodeId; 8],
 }
 
 impl Usage {

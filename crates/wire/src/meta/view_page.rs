@@ -23,7 +23,7 @@ pub struct ViewPage {
 /// its length in 4 bytes. Numbers are little-endian.
 #[derive(Clone, Copy, Debug)]
 pub struct PagedView<'page> {
-    /// The inode that the entry leads to.
+    /// The view that the entry leads to.
     pub inode: InodeId,
     /// The entry's name.
     pub name: &'page [u8],
@@ -32,9 +32,9 @@ pub struct PagedView<'page> {
 
 impl<'page> PagedView<'page> {
     /// Adds an entry to the end of `entries`.
-    pub fn append(entries: &mut Vec<u8>, name: &[u8], inode: InodeId, info: Option<&InodeInfo>) {
-        entries.extend(inode.0.to_le_bytes());
-        for field in [name, &info.map(encoding::encode).unwrap_or_default()] {
+    pub fn append(entries: &mut Vec<u8>, name: &[u8], info: &InodeInfo) {
+        entries.extend(info.inode.0.to_le_bytes());
+        for field in [name, &encoding::encode(info)] {
             entries.extend((field.len() as u32).to_le_bytes());
             entries.extend(field);
         }
@@ -50,11 +50,6 @@ impl<'page> PagedView<'page> {
         let (name, rest) = field(rest)?;
         let (info, rest) = field(rest)?;
         Some((Self { inode: InodeId(u64::from_le_bytes(*inode)), name, info }, rest))
-    }
-
-    /// False only in a [`TreePage`](super::TreePage), for an inode that is changing.
-    pub fn has_info(&self) -> bool {
-        !self.info.is_empty()
     }
 
     /// What a lookup would answer, except that the serial means nothing. `None` if it cannot be decoded.

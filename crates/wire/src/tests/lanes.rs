@@ -43,28 +43,6 @@ fn lanes_are_spread_over_a_servers_interfaces_and_avoid_one_that_cannot_be_reach
 }
 
 #[test]
-fn lent_bytes_stay_as_they_were_after_their_sender_has_given_up() {
-    use catena_types::{Buffer, Lendable};
-    const BYTES: usize = 8 << 20;
-    let cluster = Cluster::new();
-    let (server, _) = cluster.start();
-    let relay = Relay::to(server.address());
-    let mut lane = LanePool::new(&cluster.client).get(relay.address, soon()).unwrap();
-    relay.held.store(true, SeqCst);
-    lane.queue(&BYTES).unwrap();
-    let mut unsent = Buffer::copy_of(&vec![b'a'; BYTES]).freeze_lendable();
-    lane.try_lend(&mut unsent).unwrap();
-    let sent = BYTES - unsent.len();
-    assert!(sent > 0);
-    drop((lane, unsent));
-
-    let _next_writes = [(); 4].map(|()| Buffer::copy_of(&vec![b'b'; BYTES]));
-    relay.held.store(false, SeqCst);
-    eventually(|| relay.seen.lock().len() >= sent);
-    assert!(relay.saw(&[b'a'; 16]) && !relay.saw(&[b'b'; 16]));
-}
-
-#[test]
 fn many_lanes_share_few_threads() {
     let cluster = Cluster::new();
     let (server, node) = cluster.start();

@@ -5,7 +5,6 @@ mod crowds;
 mod evolution;
 mod hostile;
 mod lanes;
-mod names;
 mod revocation;
 
 use std::io::{self, Read, Write};

@@ -20,13 +20,13 @@ use crate::Random;
 use crate::check::stalls::HANG;
 use crate::helper::Helper;
 
+const CHECKPOINTS: usize = 2;
 const RANKS_FOR_EACH_MOUNT: usize = 4;
 /// Neighbouring slices share a chunk.
 const SLICE_BYTES: usize = (10 << 20) + 4096;
 /// Slow enough that the ranks are inside their calls when the fault comes.
 const DRIVE_MIBPS: u32 = 30;
-/// One checkpoint each: shorter and longer than the 8 s for which a host looks for room before it fails a write.
-const FULL_FOR: [Duration; 3] = [Duration::from_secs(3), Duration::from_secs(3), Duration::from_secs(11)];
+const FULL_FOR: Duration = Duration::from_secs(3);
 /// Hosts must learn that there is room again, and a sync must report the writes that were dropped.
 const ERRORS_END_WITHIN: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_nanos(HANG);
@@ -47,9 +47,9 @@ struct Rank {
 impl Checkpoint<'_> {
     pub fn play(&mut self, action: Action) -> Result<()> {
         eprintln!("{} during shared checkpoints", action.name());
-        for full_for in FULL_FOR {
+        for _ in 0..CHECKPOINTS {
             self.remove(self.path(0))?;
-            let ranks = self.inflict(action, full_for);
+            let ranks = self.inflict(action);
             self.slow_drives(None)?;
             self.fill_drives(None)?;
             self.check(ranks?, true)?;
@@ -66,13 +66,13 @@ impl Checkpoint<'_> {
     }
 
     /// Starts a checkpoint, and makes it fail. Returns every process that it has started.
-    fn inflict(&mut self, action: Action, full_for: Duration) -> Result<Vec<Rank>> {
+    fn inflict(&mut self, action: Action) -> Result<Vec<Rank>> {
         self.slow_drives(Some(DRIVE_MIBPS))?;
         let mut ranks = self.start_ranks(action)?;
         self.rest(300);
         if action == Action::FullCluster {
             self.fill_drives(Some(&DriveFault::Full))?;
-            sleep(full_for);
+            sleep(FULL_FOR);
             return Ok(ranks);
         }
         self.slow_drives(Some(0))?;

@@ -25,15 +25,7 @@ impl Rig {
         each(0..SESSIONS, |_| {
             let mut session = Session::open(self)?;
             while let Some(first) = Some(next.fetch_add(BATCH, Relaxed)).filter(|&first| first < self.files) {
-                let (numbers, began) = (first..self.files.min(first + BATCH), Instant::now());
-                while let Err(error) = session.add_files(corpus, numbers.clone()) {
-                    ensure!(
-                        began.elapsed() < LIMIT && error.downcast_ref() != Some(&Error::VolumeFull),
-                        error
-                    );
-                    println!("repeating {BATCH} creates: {error}");
-                    session = self.start_over(session, corpus, numbers.clone());
-                }
+                session.add_files(corpus, first..self.files.min(first + BATCH))?;
             }
             session.leave()
         })?;
@@ -42,16 +34,6 @@ impl Rig {
             self.files as f64 / began.elapsed().as_secs_f64()
         );
         self.show_sizes()
-    }
-
-    /// After an outage or a failover, tries to replace the session and to remove the files that it may have begun.
-    fn start_over(&self, old: Session, parent: InodeId, numbers: Range<u64>) -> Session {
-        std::thread::sleep(Duration::from_secs(1));
-        let (Ok(client), Ok(new)) = (self.client(), Session::open(self)) else { return old };
-        let _ = old.leave();
-        numbers.for_each(|number| _ = client.unlink(parent, &file_name(number)));
-        let _ = client.shutdown();
-        new
     }
 
     pub fn churn(&self) -> Result<()> {
@@ -143,13 +125,10 @@ impl Session {
             newest_level: catena_types::FormatLevel::NEWEST,
         });
         let Reply::Joined(reply) = caller.call_blocking(&join, LIMIT)?? else { bail!("cannot join") };
-        let (poller, mut poll) = (
-            caller.clone(),
-            Poll { client, join_serial: reply.join_serial, received: Serial(0), ..Default::default() },
-        );
+        let (poller, mut poll) =
+            (caller.clone(), Poll { client, join_serial: reply.join_serial, received: Serial(0) });
         runtime().spawn(async move {
-            while let Ok(Ok(Reply::Notices { notices, .. })) =
-                poller.call(&Request::Poll(poll.clone()), LIMIT).await
+            while let Ok(Ok(Reply::Notices { notices, .. })) = poller.call(&Request::Poll(poll), LIMIT).await
             {
                 poll.received = notices.last().map_or(poll.received, |notice| notice.serial());
             }
@@ -210,7 +189,6 @@ impl Session {
             abandon: false,
             follows: false,
             writer_report: 0,
-            appends: None,
         };
         let call = Call { releases: nodes.iter().map(release).collect(), ..self.call(Operation::Release) };
         runtime().block_on(deliver(self.caller.clone(), call)).map(drop)

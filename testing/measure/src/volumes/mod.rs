@@ -1,7 +1,6 @@
 //! Measures the metadata service of a running lab that has etcd. `testing/measure/measure-volumes` runs it.
 
 mod bulk;
-pub mod capacity;
 mod clients;
 mod crowd;
 
@@ -17,7 +16,7 @@ use catena_wire::meta::Usage;
 use clap::{Args, Subcommand};
 
 const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: 0o755 };
-const LIMIT: Duration = Duration::from_secs(1800);
+const LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Args)]
 pub struct Arguments {

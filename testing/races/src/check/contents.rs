@@ -164,7 +164,7 @@ pub fn steps(call: &Call, geometry: Geometry, may_be_lost: bool) -> Vec<Step> {
         (Request::Open(_, opening), Answer::Done) if opening.truncate => vec![Step::Resize(0)],
         (&Request::Allocate(size), _) => vec![Step::Grow(size)],
         (Request::Punch(range), _) => pieces(range.clone()).into_iter().map(Step::Zero).collect(),
-        (_, &(Answer::Status { size, .. } | Answer::End(size))) => vec![Step::Size(size)],
+        (_, &Answer::Status { size, .. }) => vec![Step::Size(size)],
         (&Request::Peek(at), Answer::Cells(cells)) => {
             cells.iter().map(|&cell| Step::Peek(at, cell)).collect()
         }

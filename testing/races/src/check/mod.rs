@@ -213,8 +213,8 @@ fn writes(call: &Call) -> bool {
 }
 
 fn survives_a_crash(request: &Request) -> bool {
-    use Request::{Find, GetTag, List, Lock, Open, Peek, Read, Seek, Stat};
-    matches!(request, Find(_) | List | Read(_) | Peek(_) | Stat | Seek | GetTag | Lock(_))
+    use Request::{Find, GetTag, List, Lock, Open, Peek, Read, Stat};
+    matches!(request, Find(_) | List | Read(_) | Peek(_) | Stat | GetTag | Lock(_))
         || matches!(request, Open(_, opening) if !opening.create)
 }
 

@@ -90,9 +90,6 @@ pub trait File {
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()>;
     fn append(&self, bytes: &[u8], asks_where: bool) -> Result<Option<u64>>;
     fn stat(&self) -> Result<Status>;
-    fn end(&self) -> Result<u64> {
-        Ok(self.stat()?.size)
-    }
     fn truncate(&self, size: u64) -> Result<()>;
     fn fallocate(&self, mode: FallocateFlags, offset: u64, length: u64) -> Result<()>;
     fn chmod(&self, permissions: u16) -> Result<()>;

@@ -130,21 +130,13 @@ impl File for Descriptor {
 
     fn append(&self, bytes: &[u8], _asks_where: bool) -> Result<Option<u64>> {
         rustix::fs::fcntl_setfl(&self.file, OFlags::APPEND)?;
-        let written = match rustix::io::write(&self.file, bytes) {
-            // The mount cannot foresee this append, and refuses it once if the kernel's size is inflated.
-            Err(rustix::io::Errno::INTR) => rustix::io::write(&self.file, bytes),
-            written => written,
-        };
+        let written = rustix::io::write(&self.file, bytes);
         rustix::fs::fcntl_setfl(&self.file, OFlags::empty())?;
         whole(written?, bytes).map(|()| None)
     }
 
     fn stat(&self) -> Result<Status> {
         self.file.metadata().map(status)
-    }
-
-    fn end(&self) -> Result<u64> {
-        Ok(rustix::fs::seek(&self.file, rustix::fs::SeekFrom::End(0))?)
     }
 
     fn truncate(&self, size: u64) -> Result<()> {

@@ -58,7 +58,6 @@ pub fn supports(request: &Request) -> bool {
         | Append { .. }
         | Read(_)
         | Stat
-        | Seek
         | Truncate(_) => true,
     }
 }

@@ -15,7 +15,7 @@
 //!
 //! `outages` adds seeds in which several drives of a chain lose data, and `aftermaths` seeds in which a fault outlasts
 //! such an outage. In those of `corruption`, a chain is rebuilt from a member that has a bad block. In those of
-//! `rollbacks`, chains resume from copies that lack acknowledged writes. In those of `promises`, they serve without the managers.
+//! `rollbacks`, chains resume from copies that lack acknowledged writes.
 
 mod aftermaths;
 mod audit;
@@ -32,7 +32,6 @@ mod meta;
 mod outages;
 mod owner;
 mod partial;
-mod promises;
 mod rollbacks;
 mod routes;
 mod scenario;
@@ -58,7 +57,6 @@ use self::manager::{Manager, Store, StoreRequest};
 pub use self::outages::FIRST_OUTAGE_SEED;
 use self::outages::{Outage, OutageStep};
 use self::owner::Owner;
-pub use self::promises::FIRST_PROMISE_SEED;
 pub use self::rollbacks::FIRST_ROLLBACK_SEED;
 use self::server::Server;
 use self::world::{Happening, MANAGERS, Node, Packet, Timer, World};
@@ -177,7 +175,6 @@ impl Cluster {
         while let Some(chain) = self.servers.iter_mut().find_map(|server| server.changed.pop()) {
             self.write_off_late_commits(chain);
             self.check_durability(chain)?;
-            self.check_evicted_members(chain)?;
         }
         Ok(())
     }

@@ -126,11 +126,7 @@ impl Scenario {
     }
 
     pub fn draw_rollback(dice: &mut Dice) -> Self {
-        let copies = OlderCopies {
-            is_snapshot: dice.percent(50),
-            do_others_return: dice.percent(50),
-            reorders_writes: dice.percent(30),
-        };
+        let copies = OlderCopies { is_snapshot: dice.percent(50), do_others_return: dice.percent(50) };
         Self {
             outage: Some(Outage::OlderCopies(copies)),
             format_level: FormatLevel::NEWEST,

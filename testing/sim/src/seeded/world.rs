@@ -133,8 +133,6 @@ pub struct World {
     pub acknowledged_at: BTreeMap<(ChainId, Version), u64>,
     /// Whether faults are on.
     pub is_stormy: bool,
-    /// The only fault is one through which every replica must keep a lease.
-    pub forbids_refusals: bool,
     /// For each server, whether its link loses so many packets that data hardly gets through.
     pub bad_links: [bool; MAX_SERVERS],
     /// Two servers that lose as many packets to each other, and none to the rest.
@@ -157,9 +155,7 @@ impl World {
         let mut dice = Dice(Dice(seed).roll());
         Self {
             now: Duration::ZERO,
-            scenario: if seed >= super::FIRST_PROMISE_SEED {
-                Scenario::draw_with_promises(&mut dice)
-            } else if seed < FIRST_OUTAGE_SEED {
+            scenario: if seed < FIRST_OUTAGE_SEED {
                 Scenario::draw(&mut dice)
             } else if seed < FIRST_AFTERMATH_SEED {
                 Scenario::draw_outage(&mut dice)
@@ -176,7 +172,6 @@ impl World {
             seen: BTreeMap::new(),
             acknowledged_at: BTreeMap::new(),
             is_stormy: false,
-            forbids_refusals: false,
             bad_links: Default::default(),
             bad_path: None,
             full_links: Default::default(),

@@ -5,7 +5,6 @@ mod cluster;
 mod failures;
 mod outages;
 mod placement;
-mod promises;
 mod repair;
 mod restarts;
 mod restores;

@@ -160,7 +160,7 @@ impl Volume {
         let is_within = |parent| is_linked(parent) && self.tree.is_within(parent, barrier.root);
         match *operation {
             // It keeps its place among the file's calls.
-            Operation::SetAttributes { inode, changes, .. }
+            Operation::SetAttributes { inode, changes }
                 if changes.size.is_some() && barrier.covers(inode) =>
             {
                 Err(AttemptError::Wait(inode))

@@ -120,7 +120,6 @@ impl Tree {
             | Operation::RemoveXattr { inode, .. }
             | Operation::Append { inode, .. }
             | Operation::OrderAppend { inode, .. }
-            | Operation::OrderWrite { inode, .. }
             | Operation::OrderDirectAppend { inode, .. } => self.check_mutable(inode),
             _ => Ok(()),
         }

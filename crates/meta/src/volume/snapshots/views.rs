@@ -11,6 +11,8 @@ use catena_wire::meta::{Error, InodeInfo, Kind, LeaseMode, PagedView, Serial, Vi
 use crate::volume::Volume;
 use crate::volume::grants::{MAX_UNASKED_RUNS, attributes, pairs};
 
+/// A page ends with the entry that takes it past this size. That keeps it out of the connections' budget for large frames.
+const PAGE_BYTES: usize = 56 << 10;
 const MAX_KEPT_BYTES: usize = 256 << 20;
 /// What a kept page costs beyond its entries.
 const PAGE_OVERHEAD_BYTES: usize = 128;
@@ -43,12 +45,11 @@ impl Volume {
         }
         let (mut entries, mut next) = (Vec::new(), None);
         for entry in self.tree.listed_from(directory, from) {
-            if entries.len() >= self.settings.page_bytes {
+            if entries.len() >= PAGE_BYTES {
                 next = Some(entry.cookie);
                 break;
             }
-            let info = self.view_info(entry.inode, Want::Name, Serial(0))?;
-            PagedView::append(&mut entries, entry.name, entry.inode, Some(&info));
+            PagedView::append(&mut entries, entry.name, &self.view_info(entry.inode, Want::Name, Serial(0))?);
         }
         let page = ViewPage { entries: entries.into_boxed_slice().into(), next };
         self.view_pages.insert((directory, from), page.clone());
@@ -99,9 +100,6 @@ impl Volume {
             has_dirty_tail: false,
             has_passed_no_stores: false,
             is_executed: false,
-            is_growing: false,
-            steady_ms: 0,
-            is_covered: false,
             unsynced: Default::default(),
         })
     }

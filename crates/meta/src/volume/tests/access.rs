@@ -69,12 +69,7 @@ fn a_guest_that_renews_its_session_and_ignores_recalls_expires() {
     assert_eq!(mode(&info(rig.call_as_guest(joined, acquire(inode, Want::Read)))), LeaseMode::Cached);
     let ticket = rig.send(B, acquire(inode, Want::Own));
     assert_is_one_lease_or_two(rig.wait_beside(ticket, |rig| {
-        rig.post_as_guest(Request::Poll(Poll {
-            client: A,
-            join_serial: joined,
-            received: Serial(u64::MAX),
-            ..Default::default()
-        }));
+        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial: joined, received: Serial(u64::MAX) }));
         drop(rig.join_as_guest(Some(joined), true));
     }));
 }
@@ -110,7 +105,6 @@ fn one_that_answers_is_renewed_for_ever() {
         abandon: false,
         follows: false,
         writer_report: 0,
-        appends: None,
     }];
     let call = Call {
         client: A,
@@ -191,25 +185,10 @@ fn a_guest_cannot_starve_a_rename_by_holding_each_of_its_files_in_turn() {
     rig.call_as_guest(join_serial, acquire(files[0], Want::Name)).unwrap();
     let (name, new_name, requester) = ("new".into(), "old".into(), Requester::ROOT);
     let mode = RenameMode::Replace;
-    let rename = rig.send(
-        B,
-        Operation::Rename {
-            parent: ROOT,
-            name,
-            new_parent: ROOT,
-            new_name,
-            mode,
-            requester,
-            renew_parent: false,
-        },
-    );
+    let rename =
+        rig.send(B, Operation::Rename { parent: ROOT, name, new_parent: ROOT, new_name, mode, requester });
     let waited = rig.wait_beside(rename, |rig| {
-        rig.post_as_guest(Request::Poll(Poll {
-            client: A,
-            join_serial,
-            received: Serial(u64::MAX),
-            ..Default::default()
-        }));
+        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial, received: Serial(u64::MAX) }));
         rig.pass(2 * SECOND);
         drop(rig.call_as_guest(join_serial, acquire(files[1], Want::Name)));
         let (inode, serial) = (files[0], Serial(u64::MAX));
@@ -227,7 +206,6 @@ fn a_guest_cannot_starve_a_rename_by_holding_each_of_its_files_in_turn() {
                 abandon: false,
                 follows: false,
                 writer_report: 0,
-                appends: None,
             }],
             operation: Operation::Release,
             withdraw: false,
@@ -353,12 +331,7 @@ fn a_guest_cannot_hold_up_a_change_of_size_by_following_anew() {
     let announcement = rig.send(B, Operation::AnnounceSize { inode, end: None });
     let waited = rig.wait_beside(announcement, |rig| {
         let serial = Serial(u64::MAX);
-        rig.post_as_guest(Request::Poll(Poll {
-            client: A,
-            join_serial,
-            received: serial,
-            ..Default::default()
-        }));
+        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial, received: serial }));
         let (names, mode, forget, abandon, follows) = (true, true, true, false, false);
         rig.post_as_guest(Request::Call(Call {
             client: A,
@@ -374,7 +347,6 @@ fn a_guest_cannot_hold_up_a_change_of_size_by_following_anew() {
                 abandon,
                 follows,
                 writer_report: 0,
-                appends: None,
             }],
             operation: Operation::FollowSize { inode },
             withdraw: false,
@@ -429,26 +401,11 @@ fn a_guest_cannot_fail_a_snapshot_by_caching_its_truncated_files_anew() {
     let (snapshot, mut sequence) = (rig.send(B, create_snapshot(ROOT, "s")), 1);
     let waited = rig.wait_beside(snapshot, |rig| {
         let serial = Serial(u64::MAX);
-        rig.post_as_guest(Request::Poll(Poll {
-            client: A,
-            join_serial,
-            received: serial,
-            ..Default::default()
-        }));
+        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial, received: serial }));
         rig.pass(2 * SECOND);
         for &inode in &files {
             let (names, mode, forget, abandon, follows) = (true, true, false, false, false);
-            let release = Release {
-                inode,
-                serial,
-                names,
-                mode,
-                forget,
-                abandon,
-                follows,
-                writer_report: 0,
-                appends: None,
-            };
+            let release = Release { inode, serial, names, mode, forget, abandon, follows, writer_report: 0 };
             // The call that waits has the release unblock the file.
             for (releases, operation) in [
                 (vec![], acquire(inode, Want::Read)),

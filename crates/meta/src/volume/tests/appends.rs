@@ -14,7 +14,6 @@ pub(super) fn order(rig: &mut Rig, client: ClientId, inode: InodeId, byte: u8) -
         serial,
         bytes: vec![byte].into(),
         direct_length: None,
-        offset: None,
     }
 }
 
@@ -48,20 +47,6 @@ pub(super) fn write_all(rig: &mut Rig) -> Vec<u8> {
 
 fn await_appends(kept: &PendingAppend) -> Operation {
     Operation::AwaitAppends { inode: kept.inode, oldest_pending: kept.serial }
-}
-
-#[test]
-fn a_follower_learns_the_size_of_ordered_appends_without_waiting_for_a_disk() {
-    let mut rig = Rig::new();
-    let inode = rig.make_written("log", 10);
-    order(&mut rig, A, inode, 1);
-    rig.pass(2 * TICK);
-    rig.store_is_up = false;
-    order(&mut rig, B, inode, 2);
-    assert_eq!(rig.call(C, Operation::OrderedSize { inode }), Ok(Reply::Appended { offset: 12 }));
-    rig.fail_over();
-    rig.rejoin(C, vec![]);
-    assert_eq!(rig.call(C, Operation::OrderedSize { inode }), Ok(Reply::Done), "the writers have records");
 }
 
 #[test]

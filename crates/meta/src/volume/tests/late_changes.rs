@@ -166,14 +166,8 @@ fn a_withdrawn_large_append_holds_nobody_up_and_does_not_return_with_a_new_leade
     assert_eq!(rig.stat(inode).size, CHUNK);
 
     rig.fail_over();
-    let kept = PendingAppend {
-        inode,
-        sequence,
-        serial,
-        bytes: Default::default(),
-        direct_length: Some(CHUNK),
-        offset: None,
-    };
+    let kept =
+        PendingAppend { inode, sequence, serial, bytes: Default::default(), direct_length: Some(CHUNK) };
     rejoin_with(&mut rig, A, vec![kept]);
     [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
     assert_eq!(rig.stat(inode).size, CHUNK);
@@ -221,10 +215,10 @@ fn the_retry_of_a_truncate_whose_file_has_gone_does_not_invite_another() {
     let mut rig = Rig::new();
     let inode = rig.make(ROOT, "job", Kind::File);
     let changes = AttributeChanges { size: Some(0), ..Default::default() };
-    rig.call(A, Operation::SetAttributes { inode, changes, entry: None }).unwrap();
+    rig.call(A, Operation::SetAttributes { inode, changes }).unwrap();
     let sequence = rig.peer(A).sequence;
     rig.call(B, unlink("job")).unwrap();
     rig.pass(Duration::from_secs(3));
-    let retry = rig.post_call(A, sequence, vec![], Operation::SetAttributes { inode, changes, entry: None });
+    let retry = rig.post_call(A, sequence, vec![], Operation::SetAttributes { inode, changes });
     assert_eq!(rig.answer(retry).unwrap(), Err(Error::Revoked));
 }

@@ -57,7 +57,6 @@ fn a_release_does_not_end_a_grant_that_it_has_not_seen() {
             abandon: false,
             follows: false,
             writer_report: 0,
-            appends: None,
         },
     );
     rig.call(A, truncate(inode, 0)).unwrap();
@@ -226,18 +225,17 @@ fn shared_writers_that_fall_silent_together_lose_nothing_until_one_has_been_back
 }
 
 #[test]
-fn the_writer_of_a_slice_keeps_its_shared_lease_until_an_idle_writer_has_closed_the_file() {
+fn the_writer_of_a_slice_keeps_its_shared_lease_for_a_while_beside_an_idle_writer() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 10);
     rig.info(B, acquire(inode, Want::Name));
-    rig.call(B, Operation::SetWriter { inode, is_writer: true, report: 1, appends: None }).unwrap();
+    rig.call(B, Operation::SetWriter { inode, is_writer: true, report: 1 }).unwrap();
     rig.info(A, acquire(inode, Want::WriteSlice));
     rig.pass(5 * SECOND);
     assert!(matches!(mode(&rig.info(A, acquire(inode, Want::WriteSlice))), LeaseMode::SharedWrite(_)));
-    rig.pass(3 * SECOND);
+    rig.pass(SECOND);
     assert!(rig.volume.tree.writers.contains(&(inode, A)));
-    rig.call(B, Operation::SetWriter { inode, is_writer: false, report: 2, appends: None }).unwrap();
-    rig.pass(2 * TICK);
+    rig.pass(2 * SECOND);
     assert!(!rig.volume.tree.writers.contains(&(inode, A)));
 }
 
@@ -278,7 +276,6 @@ fn a_session_that_never_returns_ends() {
             abandon: false,
             follows: false,
             writer_report: 0,
-            appends: None,
         },
     );
     rig.call(B, unlink("file")).unwrap();
@@ -330,7 +327,6 @@ fn a_contended_file_becomes_shared_and_is_unshared_later() {
             abandon: false,
             follows: false,
             writer_report: 0,
-            appends: None,
         },
     );
     rig.pass(CONFLICT_WINDOW + SECOND);
@@ -369,7 +365,6 @@ fn an_open_file_outlives_its_name_and_a_late_open_still_finds_it() {
             abandon: false,
             follows: false,
             writer_report: 0,
-            appends: None,
         },
     );
     rig.pass(2 * SECOND);
@@ -528,7 +523,7 @@ fn a_truncate_under_undropped_pages_gets_the_file_ahead_of_the_writer_that_recal
     let [recall] = rig.notices(A)[..] else { panic!("the owner is not recalled once") };
     rig.call(A, commit(&owned, CHUNK, AfterCommit::Cache)).unwrap();
     let changes = AttributeChanges { size: Some(0), then_own: true, ..AttributeChanges::default() };
-    let truncate = rig.send(A, Operation::SetAttributes { inode, changes, entry: None });
+    let truncate = rig.send(A, Operation::SetAttributes { inode, changes });
     rig.answer_notice(A, recall);
     assert!(matches!(mode(&info(rig.answer(truncate).unwrap())), LeaseMode::Owned(_)));
     assert!(rig.answer(write).is_none());
@@ -542,7 +537,7 @@ fn a_truncate_is_told_whether_it_has_gone_ahead_of_another_hosts_stores() {
         rig.call(C, acquire(inode, Want::Cache)).unwrap();
         rig.peer(C).behaviour = Behaviour::Manual;
         let changes = AttributeChanges { size: Some(CHUNK), then_own: true, ..AttributeChanges::default() };
-        let truncate = rig.send(A, Operation::SetAttributes { inode, changes, entry: None });
+        let truncate = rig.send(A, Operation::SetAttributes { inode, changes });
         rig.send(B, acquire(inode, want));
         rig.peer(A).behaviour = Behaviour::Manual;
         rig.notices(C).into_iter().for_each(|recall| rig.answer_notice(C, recall));

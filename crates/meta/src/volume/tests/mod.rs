@@ -1,7 +1,6 @@
-//! Scenarios on a volume with a store in memory and a clock of its own.
+//! Scenarios and a seeded simulation, on a volume with a store in memory and a clock of its own.
 
 mod access;
-mod append_leases;
 mod appends;
 mod capacity;
 mod direct_appends;
@@ -11,27 +10,24 @@ mod frozen_chunks;
 mod late_changes;
 mod leases;
 mod namespace;
-mod packs;
 mod proposals;
 mod quota;
 mod recovery;
-mod returning_hosts;
 mod room;
 mod scale;
 mod senseless_logs;
-mod short_chains;
+mod simulation;
 mod snapshots;
 mod stores;
 mod syncs;
 mod takeovers;
-mod tree_leases;
 mod writing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_store::Batch;
-use catena_types::{CHUNK_BYTES, ChainId, ClientId, FormatLevel, InodeId, Layout, Moment, Run};
+use catena_types::{CHUNK_BYTES, ChainId, ClientId, FormatLevel, InodeId, Layout, Run};
 use catena_wire::meta::*;
 
 use super::{Job, JobError, Output, Settings, TICK, Ticket, Time, Volume};
@@ -116,11 +112,7 @@ fn unlink(name: &str) -> Operation {
 }
 
 fn truncate(inode: InodeId, size: u64) -> Operation {
-    Operation::SetAttributes {
-        inode,
-        changes: AttributeChanges { size: Some(size), ..Default::default() },
-        entry: None,
-    }
+    Operation::SetAttributes { inode, changes: AttributeChanges { size: Some(size), ..Default::default() } }
 }
 
 fn acquire(inode: InodeId, want: Want) -> Operation {
@@ -179,10 +171,6 @@ struct Peer {
     poll: Option<Ticket>,
     behaviour: Behaviour,
     notices: Vec<Notice>,
-    /// `None` for a client of the previous release.
-    echo: Option<u64>,
-    abandoned: Vec<u64>,
-    renewed: Moment,
 }
 
 /// A leader and three clients. Commits and polls happen by themselves; jobs and time do not.
@@ -336,14 +324,10 @@ impl Rig {
                         abandon: false,
                         follows: false,
                         writer_report: 0,
-                        appends: None,
                     },
                 );
             }
-            Notice::RecallRange { .. }
-            | Notice::RecallAppends { .. }
-            | Notice::QueryLocks { .. }
-            | Notice::SizeChanged { .. } => {}
+            Notice::RecallRange { .. } | Notice::QueryLocks { .. } | Notice::SizeChanged { .. } => {}
             Notice::QueryOpens { inode, serial: query, .. } => {
                 self.send(client, Operation::ReportOpens { inode, query, is_open: false });
             }
@@ -417,15 +401,9 @@ impl Rig {
         }
         if let Some(ticket) = peer.poll {
             let Some(response) = self.replies.remove(&ticket) else { return };
-            let Ok(Reply::Notices { notices, stamp, is_renewal_withheld, .. }) = response else {
+            let Ok(Reply::Notices { notices, .. }) = response else {
                 panic!("{client} polled: {response:?}")
             };
-            let (now, peer) = (self.now.moment, self.peer(client));
-            peer.echo = peer.echo.and(stamp);
-            // An answer that was made before a silence renews the lease only from then.
-            if !is_renewal_withheld && stamp == Some(now.0.as_nanos() as u64) {
-                peer.renewed = now;
-            }
             for notice in notices {
                 self.peer(client).received = notice.serial();
                 self.peer(client).notices.push(notice);
@@ -434,10 +412,9 @@ impl Rig {
                 }
             }
         }
-        let Peer { joined, received, echo, .. } = *self.peer(client);
-        let abandoned = self.peer(client).abandoned.clone();
+        let Peer { joined, received, .. } = *self.peer(client);
         self.peer(client).poll =
-            Some(self.post(Request::Poll(Poll { client, join_serial: joined, received, echo, abandoned })));
+            Some(self.post(Request::Poll(Poll { client, join_serial: joined, received })));
     }
 
     fn garbage(&self) -> Vec<u64> {

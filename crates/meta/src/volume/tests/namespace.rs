@@ -10,7 +10,6 @@ fn rename(from: (InodeId, &str), to: (InodeId, &str), how: RenameMode) -> Operat
         new_name: to.1.into(),
         mode: how,
         requester: Requester::ROOT,
-        renew_parent: false,
     }
 }
 
@@ -58,7 +57,7 @@ fn only_their_owners_take_entries_from_a_sticky_directory_or_move_an_unwritable_
     let team = rig.make(open, "team", Kind::Directory);
     for (inode, permissions) in [(sticky, 0o1777), (closed, 0o755), (team, 0o775)] {
         let changes = AttributeChanges { permissions: Some(permissions), ..Default::default() };
-        rig.call(A, Operation::SetAttributes { inode, changes, entry: None }).unwrap();
+        rig.call(A, Operation::SetAttributes { inode, changes }).unwrap();
     }
     let user = Requester::user(4242);
     let rename_as = |user: &Requester, from, to, how| {
@@ -96,8 +95,7 @@ fn a_change_of_attributes_goes_by_the_owners_and_the_mode_that_the_inode_has_by_
     let mut rig = Rig::new();
     let inode = rig.make(ROOT, "file", Kind::File);
     let mut set = |changes| {
-        rig.call(A, Operation::SetAttributes { inode, changes, entry: None })
-            .map(|_| rig.stat(inode).permissions)
+        rig.call(A, Operation::SetAttributes { inode, changes }).map(|_| rig.stat(inode).permissions)
     };
     let chmod = |permissions| AttributeChanges { permissions: Some(permissions), ..Default::default() };
     set(AttributeChanges { uid: Some(2), gid: Some(2), ..chmod(0o6700) }).unwrap();
@@ -282,32 +280,4 @@ fn a_page_of_a_survey_is_short_however_many_chunks_and_runs_its_files_have() {
     }
     let page = rig.ask(Request::FilesOnChains { chains: vec![ChainId(1 << 20)], after: None });
     assert!(matches!(page, Ok(Reply::FilesOnChains { paths, next: Some(_) }) if paths.is_empty()));
-}
-
-#[test]
-fn few_of_the_removals_in_a_large_directory_wait_for_a_host_that_has_cached_it() {
-    let mut rig = Rig::new();
-    let names = Vec::from_iter((0..1000).map(|number| number.to_string()));
-    names.iter().for_each(|name| _ = rig.info(B, create(ROOT, name, new_inode(Kind::File))));
-    rig.peer(B).behaviour = Behaviour::Manual;
-    let waits = names.iter().filter(|name| {
-        let removal = rig.send(A, unlink(name));
-        let waits = rig.answer(removal).is_none();
-        std::mem::take(&mut rig.peer(B).notices).into_iter().for_each(|it| rig.answer_notice(B, it));
-        waits && rig.answer(removal) == Some(Ok(Reply::Done))
-    });
-    assert_eq!(waits.count(), 3);
-    assert!(rig.volume.tree.entries_from(ROOT, 0).next().is_none());
-}
-
-#[test]
-fn a_change_of_attributes_vouches_for_a_name_only_if_that_still_leads_to_the_inode() {
-    let mut rig = Rig::new();
-    let [inode, _] = ["file", "other"].map(|name| rig.make(ROOT, name, Kind::File));
-    for name in ["file", "other", "absent"] {
-        let (changes, entry) =
-            (AttributeChanges { gid: Some(1), ..Default::default() }, Some((ROOT, name.into())));
-        let answer = rig.call(A, Operation::SetAttributes { inode, changes, entry }).unwrap();
-        assert_eq!(matches!(answer, Reply::Found(_)), name == "file");
-    }
 }

@@ -36,7 +36,6 @@ fn a_retry_takes_effect_once_through_a_new_leader() {
         new_name: "moved".into(),
         mode: RenameMode::Replace,
         requester: Requester::ROOT,
-        renew_parent: false,
     };
     rig.call(B, away).unwrap();
     rig.fail_over();
@@ -177,7 +176,6 @@ fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
                     abandon: false,
                     follows: false,
                     writer_report: 0,
-                    appends: None,
                 },
             );
         }
@@ -329,7 +327,6 @@ fn a_release_that_is_retried_through_a_new_leader_does_not_end_a_later_grant() {
             abandon: false,
             follows: false,
             writer_report: 0,
-            appends: None,
         },
     );
     rig.call(A, commit(&owned, 20, AfterCommit::Keep)).unwrap();
@@ -469,12 +466,7 @@ fn a_lease_is_renewed_only_once_no_later_leader_can_count_its_silence() {
     let mut rig = rig_with_a_silent_client();
     rig.store_is_up = false;
     let join_serial = rig.peer(A).joined;
-    let poll = rig.post(Request::Poll(Poll {
-        client: A,
-        join_serial,
-        received: Serial::default(),
-        ..Default::default()
-    }));
+    let poll = rig.post(Request::Poll(Poll { client: A, join_serial, received: Serial::default() }));
     assert_eq!(rig.wait(poll, Duration::from_secs(1)), None);
     rig.store_is_up = true;
     assert!(matches!(rig.wait(poll, TICK), Some(Ok(Reply::Notices { .. }))));

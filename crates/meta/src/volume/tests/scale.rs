@@ -52,7 +52,6 @@ fn add_files(rig: &mut Rig, numbers: std::ops::Range<u64>) {
                 abandon: false,
                 follows: false,
                 writer_report: 0,
-                appends: None,
             },
         );
     }
@@ -162,77 +161,4 @@ fn snapshots_of_another_tree() {
         }
         rig.call(A, create_snapshot(tree, &taken.to_string())).unwrap();
     }
-}
-
-/// Makes `hosts` sessions claim `files` files each from a new leader, and returns the files and the leader's time.
-fn claim_after_failover(rig: &mut Rig, hosts: u64, files: u64) -> (Vec<InodeId>, Duration) {
-    let inodes = Vec::from_iter((0..files).map(|number| rig.make_written(&number.to_string(), 10)));
-    let took = time_claims(rig, hosts, |_| inodes.clone());
-    (inodes, took)
-}
-
-fn time_claims(rig: &mut Rig, hosts: u64, files_of: impl Fn(usize) -> Vec<InodeId>) -> Duration {
-    let hosts = Vec::from_iter((1000..1000 + hosts).map(ClientId));
-    let join = |client, floor, claims| {
-        let (appends, predecessors, newest_level) = (Vec::new(), Vec::new(), FormatLevel::NEWEST);
-        Request::Join(Join { client, floor, claims, appends, is_last_page: true, predecessors, newest_level })
-    };
-    hosts.iter().for_each(|&host| _ = rig.post(join(host, None, Vec::new())));
-    rig.settle();
-    rig.fail_over();
-    let Err(Error::Rejoin { floor }) = rig.ask(join(hosts[0], None, Vec::new())) else { panic!("joined") };
-    let claim = |inode| Claim {
-        inode,
-        serial: Serial(1),
-        names: true,
-        mode: LeaseMode::Cached,
-        locked: false,
-        is_appender: false,
-        follows: false,
-        writer_report: 0,
-        may_have_stores: false,
-        executes: false,
-    };
-    let time_join = |(number, &host)| {
-        let (claims, began) = (files_of(number).into_iter().rev().map(claim).collect(), Instant::now());
-        rig.post(join(host, Some(floor), claims));
-        began.elapsed()
-    };
-    hosts.iter().enumerate().map(time_join).sum()
-}
-
-#[test]
-fn every_reader_that_has_claimed_a_file_in_bulk_is_recalled_for_a_writer() {
-    let mut rig = Rig::new();
-    let (files, _) = claim_after_failover(&mut rig, 5, 2);
-    assert_eq!(rig.volume.leases.unsettled_claims(files[0]), 5);
-    rig.rejoin(A, Vec::new());
-    let ticket = rig.send(A, truncate(files[0], 0));
-    assert!(rig.wait(ticket, Duration::from_secs(1)).is_none());
-    let leases = &rig.volume.leases;
-    let is_recalled =
-        |file| Vec::from_iter(leases.holders(file).map(|host| leases.get(file, host).unwrap().mode_recalled));
-    assert_eq!([is_recalled(files[0]), is_recalled(files[1])], [[true; 5], [false; 5]]);
-}
-
-// Gives figures for journal/claims-in-bulk.md. Off because it is a measurement. Run it with `--ignored` to repeat them.
-#[test]
-#[ignore = "a measurement"]
-fn claims_of_three_million_open_files() {
-    println!("the same files: {:.2?}", claim_after_failover(&mut Rig::new(), 3000, 1000).1);
-    let mut rig = Rig::new();
-    let add_file = |_| {
-        let (inode, record) = (
-            InodeId(rig.volume.next_number()),
-            Some(crate::tree::Record { links: 1, ..crate::tree::Record::blank(Kind::File) }),
-        );
-        rig.volume.change(crate::tree::Change::Inode { inode, record });
-        inode
-    };
-    let mut inodes = Vec::from_iter((0..3_000_000).map(add_file));
-    rand::seq::SliceRandom::shuffle(&mut inodes[..], &mut rand::rng());
-    println!(
-        "different files: {:.2?}",
-        time_claims(&mut rig, 3000, |host| inodes[1000 * host..][..1000].to_vec())
-    );
 }

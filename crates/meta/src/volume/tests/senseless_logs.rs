@@ -110,7 +110,7 @@ fn flaws(rig: &Rig) -> Vec<Change> {
 fn no_flaw_in_one_inode_or_entry_stops_the_leader() {
     let intact = nested_directories();
     let mut calls = vec![];
-    for (&(parent, _), link) in intact.volume.tree.entries.iter() {
+    for (&(parent, _), link) in &intact.volume.tree.entries {
         let (name, inode) = (str::from_utf8(&link.name).unwrap(), link.inode);
         calls.extend([
             look_ahead(parent, name),

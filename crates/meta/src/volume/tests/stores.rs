@@ -22,7 +22,7 @@ fn with_stores(inode: InodeId) -> Vec<Claim> {
 
 fn truncate_under_pages(inode: InodeId, size: u64) -> Operation {
     let changes = AttributeChanges { size: Some(size), then_own: true, ..AttributeChanges::default() };
-    Operation::SetAttributes { inode, changes, entry: None }
+    Operation::SetAttributes { inode, changes }
 }
 
 #[test]

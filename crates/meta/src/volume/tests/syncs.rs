@@ -49,48 +49,6 @@ fn a_writer_that_is_lost_with_the_leader_may_have_lost_appends() {
 }
 
 #[test]
-fn a_writer_that_has_settled_its_appends_leaves_no_loss_to_the_next_leader() {
-    for settles in [false, true] {
-        let mut rig = rig_that_stores_sync_states();
-        let (inode, _) = shared_file(&mut rig);
-        order(&mut rig, A, inode, 1);
-        write_all(&mut rig);
-        rig.store_is_up = settles;
-        let ticket = rig.send(A, Operation::SettleWrites { has_reported_losses: true });
-        assert_eq!(rig.answer(ticket).is_some(), settles);
-        lose_with_the_leader(&mut rig);
-        assert_eq!(has_dropped_writes(&mut rig, inode), !settles);
-    }
-}
-
-#[test]
-fn settling_clears_an_ownership_whose_grant_was_lost_unless_a_report_of_loss_is_on_its_way() {
-    for has_reported_losses in [false, true] {
-        let mut rig = rig_that_stores_sync_states();
-        let inode = rig.make_written("log", CHUNK);
-        rig.call(A, Operation::Acquire { inode, want: Want::Own, unsynced: Unsynced::Writes }).unwrap();
-        rig.fail_over();
-        let Err(Error::Rejoin { floor }) = rig.call(A, Operation::Release) else { panic!("still joined") };
-        let (claims, appends, predecessors) = Default::default();
-        let (client, newest_level) = (A, FormatLevel::NEWEST);
-        let join = Join {
-            client,
-            floor: Some(floor),
-            claims,
-            appends,
-            is_last_page: true,
-            predecessors,
-            newest_level,
-        };
-        rig.ask(Request::Join(join)).unwrap();
-        rig.peer(A).joined = floor;
-        rig.call(A, Operation::SettleWrites { has_reported_losses }).unwrap();
-        lose_with_the_leader(&mut rig);
-        assert_eq!(has_dropped_writes(&mut rig, inode), !has_reported_losses);
-    }
-}
-
-#[test]
 fn a_report_clears_only_the_loss_that_it_saw() {
     let mut rig = Rig::new();
     let inode = rig.make_written("log", CHUNK);
@@ -130,7 +88,6 @@ fn give_lease_back(rig: &mut Rig, client: ClientId, inode: InodeId) {
             abandon: false,
             follows: false,
             writer_report: 0,
-            appends: None,
         },
     );
     rig.settle();
@@ -228,55 +185,17 @@ fn beside_an_appender_no_large_append_returns_early_and_a_new_leader_assumes_no_
 }
 
 #[test]
-fn beside_an_appender_a_small_append_returns_at_once_and_is_lost_only_with_two_machines() {
-    for (loses_writer, loses_leader) in [(true, false), (false, true), (true, true)] {
+fn beside_an_appender_a_small_append_returns_early_only_once_the_backlog_is_late() {
+    for is_late in [false, true] {
         let mut rig = rig_that_stores_sync_states();
         let (inode, _) = shared_file(&mut rig);
         rig.call(B, set_appender(inode)).unwrap();
-        let kept = order(&mut rig, A, inode, 1);
-        if loses_leader {
-            rig.fail_over();
-            [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
-        }
-        if loses_writer {
-            expire(&mut rig, A)
-        } else {
-            rejoin_with(&mut rig, A, vec![kept])
-        }
-        let is_lost = loses_writer && loses_leader;
-        assert_eq!(write_all(&mut rig), if is_lost { vec![] } else { vec![1] });
-        assert_eq!(has_dropped_writes(&mut rig, inode), is_lost);
-    }
-}
-
-#[test]
-fn a_leader_that_dies_seconds_after_a_writer_leaves_no_loss_to_report() {
-    let mut rig = rig_that_stores_sync_states();
-    let (inode, _) = shared_file(&mut rig);
-    order(&mut rig, A, inode, 1);
-    rig.peer(A).behaviour = Behaviour::Silent;
-    for _ in 0..6 {
-        order(&mut rig, B, inode, 2);
-        write_all(&mut rig);
-        rig.pass(Duration::from_millis(500));
-    }
-    lose_with_the_leader(&mut rig);
-    assert!(!has_dropped_writes(&mut rig, inode));
-}
-
-#[test]
-fn beside_an_appender_an_append_from_the_leaders_machine_waits_for_the_drives() {
-    let returns_early = || {
-        let mut rig = rig_that_stores_sync_states();
-        let (inode, _) = shared_file(&mut rig);
-        rig.call(B, set_appender(inode)).unwrap();
-        rig.volume.record_on_leaders_machine(A);
         let call = rig.send(A, Operation::OrderAppend { inode, bytes: vec![1].into(), oldest_pending: None });
-        rig.wait(call, Duration::from_secs(2)).is_some()
-    };
-    assert!(!returns_early());
-    catena_types::sabotage::Bug::LoneCopyAcknowledged.plant();
-    assert!(returns_early());
+        rig.pass(Duration::from_secs(is_late.into()));
+        assert_eq!(matches!(rig.answer(call), Some(Ok(Reply::Ordered(_)))), is_late);
+        lose_with_the_leader(&mut rig);
+        assert_eq!(has_dropped_writes(&mut rig, inode), is_late);
+    }
 }
 
 #[test]
@@ -305,15 +224,14 @@ fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
 }
 
 #[test]
-fn beside_a_writer_no_lone_copy_returns_early_until_its_latest_report_says_that_it_has_closed() {
+fn beside_a_writer_no_append_returns_early_until_its_latest_report_says_that_it_has_closed() {
     for (reports, is_writer) in
         [([(true, 1), (false, 2)], false), ([(false, 2), (true, 1)], false), ([(true, 2), (false, 1)], true)]
     {
         let mut rig = rig_that_stores_sync_states();
         let (inode, _) = shared_file(&mut rig);
-        rig.volume.record_on_leaders_machine(A);
         for (is_writer, report) in reports {
-            rig.call(B, Operation::SetWriter { inode, is_writer, report, appends: None }).unwrap();
+            rig.call(B, Operation::SetWriter { inode, is_writer, report }).unwrap();
         }
         let call = rig.send(A, Operation::OrderAppend { inode, bytes: vec![1].into(), oldest_pending: None });
         rig.settle();
@@ -327,7 +245,6 @@ fn an_appender_that_has_expired_holds_up_no_append() {
     let (inode, _) = shared_file(&mut rig);
     rig.call(C, set_appender(inode)).unwrap();
     expire(&mut rig, C);
-    rig.volume.record_on_leaders_machine(A);
     let call = rig.send(A, Operation::OrderAppend { inode, bytes: vec![1].into(), oldest_pending: None });
     rig.settle();
     assert!(matches!(rig.answer(call), Some(Ok(Reply::Ordered(_)))));
@@ -362,7 +279,6 @@ fn a_release_that_drops_writes_is_answered_only_once_the_next_leader_would_know(
             abandon: true,
             follows: false,
             writer_report: 0,
-            appends: None,
         };
         let ticket = rig.post_call(A, 0, vec![release], Operation::Release);
         let is_answered = rig.answer(ticket).is_some();
@@ -374,22 +290,6 @@ fn a_release_that_drops_writes_is_answered_only_once_the_next_leader_would_know(
         rig.pass(4 * TICK);
         assert!(has_dropped_writes(&mut rig, inode), "{store_is_up}");
     }
-}
-
-#[test]
-fn an_owner_buffers_nothing_until_every_host_has_rejoined() {
-    let mut rig = rig_that_stores_sync_states();
-    let info = rig.make_owned(A, "table");
-    let (inode, epoch) = (info.inode, mode(&info).epoch().unwrap());
-    rig.fail_over();
-    rig.rejoin(
-        A,
-        vec![Claim { serial: info.serial, mode: mode(&info), ..super::takeovers::open(inode, false) }],
-    );
-    let resume = || Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes };
-    assert!(matches!(rig.call(A, resume()), Ok(Reply::WriteThrough)));
-    [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
-    assert!(!matches!(rig.call(A, resume()).unwrap(), Reply::WriteThrough));
 }
 
 /// The file is granted again to an owner that has not heard of the refusal yet, which makes the release look out of date.
@@ -409,7 +309,6 @@ fn a_release_that_drops_writes_counts_even_if_a_grant_has_overtaken_it() {
         abandon: true,
         follows: false,
         writer_report: 0,
-        appends: None,
     };
     rig.release(A, release);
     assert!(has_dropped_writes(&mut rig, inode));
@@ -487,7 +386,6 @@ fn a_writer_and_a_busy_directory_cannot_starve_a_rename_or_a_link() {
         new_name: "other".into(),
         mode,
         requester: Requester::ROOT,
-        renew_parent: false,
     };
     let mut starved = Vec::new();
     for in_slices in [false, true] {

@@ -82,7 +82,6 @@ impl Rig {
                     abandon: false,
                     follows: false,
                     writer_report: 0,
-                    appends: None,
                 },
             );
             self.peer(A).behaviour = Behaviour::Manual;

@@ -356,10 +356,12 @@ fn a_fenced_writer_that_retries_its_reservation_learns_of_no_new_chunks() {
     assert_eq!(rig.answer(retry), Some(Err(Error::Recalled)));
 }
 
-/// The writers leave while a chunk is being made for them, so only that job keeps the write epoch going.
-fn deserted_file(rig: &mut Rig) -> (InodeId, Epoch) {
-    let (inode, epoch) = shared_file(rig);
+#[test]
+fn a_generation_that_a_new_leader_calls_garbage_is_never_written_again() {
+    let mut rig = Rig::new();
+    let (inode, epoch) = shared_file(&mut rig);
     rig.send(A, Operation::Reserve { inode, epoch, bytes: CHUNK..CHUNK + 9 });
+    // The writers leave while a chunk is being made for them, so only that job keeps the write epoch going.
     for client in [A, B, C] {
         let serial = Serial(u64::MAX);
         rig.release(
@@ -373,33 +375,10 @@ fn deserted_file(rig: &mut Rig) -> (InodeId, Epoch) {
                 abandon: false,
                 follows: false,
                 writer_report: 0,
-                appends: None,
             },
         );
     }
     rig.settle();
-    (inode, epoch)
-}
-
-#[test]
-fn a_chunk_that_is_created_for_writers_who_have_left_stays_in_doubt() {
-    use catena_types::{ChainRollbacks, ChainVersion, FormatLevel, Rollback};
-    let mut rig = Rig::new();
-    rig.volume.raise_format_level(FormatLevel::NEWEST);
-    let (inode, epoch) = deserted_file(&mut rig);
-    let (chain, version) = (ChainId(1), ChainVersion(1).next_rollback());
-    let rollbacks = vec![Rollback { at: version, current_until: rig.volume.revision(), is_undone: false }];
-    rig.volume.learn_rollbacks(vec![ChainRollbacks { chain, version, rollbacks }]);
-    let place = Place { generation: epoch.0, chain };
-    rig.finish(Ok([Run::single(1, place)].into_iter().collect()));
-    let verdict = rig.volume.judge(DoubtQuery { chain, version, chunk: place.chunk(inode, 1) });
-    assert!(matches!(verdict, Ok(Verdict::InDoubt { .. })), "{verdict:?}");
-}
-
-#[test]
-fn a_generation_that_a_new_leader_calls_garbage_is_never_written_again() {
-    let mut rig = Rig::new();
-    let (inode, epoch) = deserted_file(&mut rig);
     rig.fail_over();
     [A, B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
     assert!(
@@ -466,23 +445,4 @@ fn the_times_cover_the_writes_under_a_range_lease_and_stop_once_its_holder_has_e
     rig.pass(TICK);
     assert!(rig.volume.tree.is_leased(inode, 10));
     assert_eq!(times(&mut rig), at_expiry);
-}
-
-#[test]
-fn a_size_waits_while_a_write_in_flight_may_expose_one_that_has_failed() {
-    let mut rig = Rig::new();
-    let (inode, epoch) = shared_file(&mut rig);
-    let [failed, later] = [CHUNK..CHUNK + 4, CHUNK + 8..CHUNK + 12];
-    rig.peer(A).behaviour = Behaviour::Manual;
-    rig.send(A, Operation::Reserve { inode, epoch, bytes: failed });
-    rig.settle();
-    rig.finish(Ok(striped(1..2, epoch.0)));
-    rig.call(A, Operation::Reserve { inode, epoch, bytes: later.clone() }).unwrap();
-    rig.volume.suspect(inode);
-    rig.call(A, Operation::AwaitFence { inode }).unwrap();
-    let stat = rig.send(C, acquire(inode, Want::Status));
-    assert_eq!(rig.wait(stat, 4 * TICK), None);
-    rig.call(A, Operation::FinishWrite { inode, reserved: Some(later.clone()) }).unwrap();
-    rig.notices(A).into_iter().for_each(|notice| rig.answer_notice(A, notice));
-    assert_eq!(info(rig.wait(stat, 2 * TICK).unwrap()).attributes.size, later.end);
 }

@@ -13,7 +13,6 @@ use crate::fuse::abi::InHeader;
 use crate::fuse::caller::AnsweredCall;
 use crate::fuse::own_calls::remembered_size;
 use crate::fuse::settle::{Means, Settle};
-use crate::kernel::file::INFLATED_SIZE;
 use crate::kernel::sizes::{Caller, Holder, RememberedSize, Update};
 
 /// Stands for an unanswered request whose caller has the inode lock. Drop it before a program's request is answered,
@@ -23,8 +22,6 @@ pub struct InodeLock {
     pub(super) node: u64,
     pub(super) request: u64,
     caller: Caller,
-    /// The request whose answer the kernel applies.
-    answered: Option<InHeader>,
     settle: Option<Settle>,
 }
 
@@ -38,9 +35,7 @@ pub struct Zeroing {
 impl Sizes {
     /// For a request that the kernel makes only under the lock.
     pub fn held_by(self: &Arc<Self>, node: u64, request: InHeader) -> Result<InodeLock> {
-        let mut lock = self.hold(node, request.unique, None)?;
-        lock.stand_in_for(request);
-        Ok(lock)
+        self.hold(node, request.unique, Caller::Thread(request.pid), None)
     }
 
     /// Runs `change` once no [barrier](Holder::Barrier) is in the way. Fails if that lasts long: the kernel may be waiting for
@@ -64,14 +59,7 @@ impl Sizes {
     /// For a lock whose holder is waiting for a page read.
     pub(super) fn try_to_bar(self: &Arc<Self>, node: u64) -> Option<InodeLock> {
         let request = self.next_settle.fetch_add(2, Relaxed);
-        let barrier = InodeLock {
-            sizes: self.clone(),
-            node,
-            request,
-            caller: Caller::Mount,
-            answered: None,
-            settle: None,
-        };
+        let barrier = InodeLock { sizes: self.clone(), node, request, caller: Caller::Mount, settle: None };
         (self.change(node, |it| it.try_to_bar(request))? && !self.queue.has_write(node)).then_some(barrier)
     }
 
@@ -97,11 +85,8 @@ impl Sizes {
                 return Ok(None);
             }
         }
-        let lock = self.hold(node, self.next_settle.fetch_add(2, Relaxed), Some(settle))?;
+        let lock = self.hold(node, self.next_settle.fetch_add(2, Relaxed), Caller::Mount, Some(settle))?;
         if have_writes_ended() {
-            if self.look(node, RememberedSize::high) >= INFLATED_SIZE - 1 {
-                lock.measure()?;
-            }
             self.change(node, RememberedSize::forget_writes);
         }
         Ok(Some(lock))
@@ -130,11 +115,16 @@ impl Sizes {
         });
     }
 
-    fn hold(self: &Arc<Self>, node: u64, request: u64, settle: Option<Settle>) -> Result<InodeLock> {
+    fn hold(
+        self: &Arc<Self>,
+        node: u64,
+        request: u64,
+        caller: Caller,
+        settle: Option<Settle>,
+    ) -> Result<InodeLock> {
         const MAX_WAIT_FOR_BARRIER: Duration = Duration::from_secs(30);
         self.past_barrier(node, MAX_WAIT_FOR_BARRIER, |it| it.hold(Holder::Other { request }))?;
-        let answered = settle.as_ref().and_then(Settle::request);
-        Ok(InodeLock { sizes: self.clone(), node, request, caller: Caller::Mount, answered, settle })
+        Ok(InodeLock { sizes: self.clone(), node, request, caller, settle })
     }
 
     /// Returns whether the kernel has finished acting on the answer to `request`, within about `limit`.
@@ -201,11 +191,6 @@ impl Sizes {
 }
 
 impl InodeLock {
-    /// The update under this lock will be the answer to `request`.
-    pub(super) fn stand_in_for(&mut self, request: InHeader) {
-        (self.caller, self.answered) = (Caller::Thread(request.pid), Some(request));
-    }
-
     /// Asks the kernel for its size, unless that is known.
     pub fn measure(&self) -> Result<()> {
         if self.sizes.look(self.node, |it| !it.is_exact()) {
@@ -238,13 +223,8 @@ impl InodeLock {
 
     /// `None` if the node is no regular file.
     pub(super) fn answer_as(&self, caller: Caller, fetched: Option<u64>) -> Option<u64> {
-        let answered = self.answered.filter(|_| caller == self.caller);
         loop {
-            match self
-                .sizes
-                .files
-                .claim_answer(self.node, answered, |it| it.answer(self.request, caller, fetched))?
-            {
+            match self.sizes.change(self.node, |it| it.answer(self.request, caller, fetched))? {
                 None => std::thread::sleep(POLL_INTERVAL),
                 size => return size,
             }
@@ -282,7 +262,7 @@ impl InodeLock {
 
 impl Drop for InodeLock {
     fn drop(&mut self) {
-        self.sizes.files.release_lock(self.node, self.request);
+        self.sizes.change(self.node, |it| it.release(self.request));
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
-use catena_client::{Attributes, Interrupt, LeaseKeeper, SizePin};
+use catena_client::{Attributes, Interrupt, LeaseKeeper};
 use rustix::io::{Errno, Result};
 
 use super::{BRIEF_WAIT, Fetch, InodeLock, Sizes, is_inside_a_page, pause};
@@ -14,7 +14,7 @@ use crate::adapter::attributes::attr_reply;
 use crate::fuse::own_calls::remembered_size;
 use crate::fuse::settle::{Means, Settle};
 use crate::kernel::access::{Access, KernelAccess};
-use crate::kernel::file::{INFLATED_SIZE, KernelFile};
+use crate::kernel::file::KernelFile;
 use crate::kernel::nodes::Nodes;
 use crate::kernel::sizes::{Caller, RememberedSize};
 
@@ -26,7 +26,6 @@ struct Lowering {
     found: Attributes,
     correction: Correction,
     keeper: Option<LeaseKeeper>,
-    _pin: SizePin,
 }
 
 /// The answer carries the owners and the mode too, so it must not cross a [correction](crate::kernel::access) of those.
@@ -43,12 +42,10 @@ impl Drop for Correction {
 }
 
 impl Sizes {
-    /// Returns whether the kernel's size is now no larger than the file's, or is inflated on purpose. It cannot be lowered unless the inode lock is free
+    /// Returns whether the kernel's size is now no larger than the file's. It cannot be lowered unless the inode lock is free
     /// within `limit`. If it is lowered, this waits for the file's page reads.
     pub(super) fn try_to_lower(self: &Arc<Self>, node: u64, limit: Duration, fetch: Fetch) -> Result<bool> {
-        if self.client.keeps_size_inflated(self.inode(node)) {
-            return Ok(true);
-        } else if self.client.may_miss_sizes(self.inode(node)) {
+        if self.client.may_miss_sizes(self.inode(node)) {
             return Ok(false);
         }
         let Some(lock) = self.try_lock(node, limit)? else { return Ok(false) };
@@ -92,26 +89,6 @@ impl Sizes {
         Err(Errno::IO)
     }
 
-    /// Call before a punch or a `ZERO_RANGE`. Once answered, it keeps the inode lock while it waits for its pages, and a read of
-    /// the file's last page would wait for that lock.
-    ///
-    /// The kernel ignores sizes during a call that may extend the file, to `new_end`. Then this returns the offset inside a
-    /// page at which the file will end, if the kernel's size stays larger.
-    pub fn lower_before_zeroing(
-        self: &Arc<Self>,
-        lock: &InodeLock,
-        new_end: Option<u64>,
-    ) -> Result<Option<u64>> {
-        let fetch = || self.client.size(self.inode(lock.node));
-        lock.measure()?;
-        let size = fetch().errno()?.max(new_end.unwrap_or(0));
-        match new_end {
-            _ if size >= self.look(lock.node, RememberedSize::high) => Ok(None),
-            Some(_) => Ok(is_inside_a_page(size).then_some(size)),
-            None => self.lower_by_stat(lock, &fetch).map(|()| None),
-        }
-    }
-
     /// Returns the kernel's size once it has acted on the answer. It may be waiting for a write-back, which a truncate holds up
     /// that waits for this. Then only the `keeper` stays to the end, and the truncate leaves it the lease.
     fn apply_by_stat(
@@ -143,7 +120,7 @@ impl Sizes {
     /// If the file is no shorter than the kernel believes, this raises the size instead.
     fn find_smaller(self: &Arc<Self>, lock: &InodeLock, fetch: Fetch) -> Result<Option<Lowering>> {
         let (node, inode) = (lock.node, self.inode(lock.node));
-        let _pin = self.pin_and_follow(node)?;
+        self.client.resume_following(inode).errno()?;
         lock.measure()?;
         lock.begin_resize();
         let remembered = self.look(node, RememberedSize::high);
@@ -154,16 +131,10 @@ impl Sizes {
                 pause()?;
             }
             let correction = Correction { nodes, node, applied: None };
-            // Whether a silent writer may lose its lease for this is for `fetch` to say.
-            let despite_silence = |_| fetch().and_then(|_| self.client.getattr(inode));
-            let found = self.client.getattr_if_heard(inode).or_else(despite_silence).errno()?;
+            let found = self.client.getattr_if_heard(inode).errno()?;
             // The kernel is about to zero part of a page, which the write-back of a stale page would take for stores.
             self.client.await_current_pages(inode).errno()?;
-            // A kept lease would stop a log's writers at each `lseek`. A first page read waits for the zeroing instead.
-            let is_inflated = remembered >= INFLATED_SIZE;
-            if lock.needs_keeper(is_inside_a_page(size))
-                && !(is_inflated && self.files.size_if_paged(node).is_none())
-            {
+            if lock.needs_keeper(is_inside_a_page(size)) {
                 let keeper = keeper.insert(self.client.lease_keeper(inode).errno()?);
                 size = loop {
                     match self.client.keep_lease_for_size(keeper).errno()? {
@@ -172,13 +143,11 @@ impl Sizes {
                         None => pause().and_then(|()| fetch().errno()).map(drop)?,
                     }
                 };
-                // A larger size that was promised meanwhile has been cut since, and the last page's read would fail.
-                lock.begin_resize();
             }
             if size < remembered {
                 // Behind a barrier, the kernel may have less than `remembered`.
                 self.raise(node, true, &|| Ok(size))?;
-                return Ok(Some(Lowering { found: Attributes { size, ..found }, correction, keeper, _pin }));
+                return Ok(Some(Lowering { found: Attributes { size, ..found }, correction, keeper }));
             }
         }
         self.raise(node, true, &|| Ok(size)).map(|()| None)

@@ -5,22 +5,19 @@
 //! - Too large a size does harm only in a call that reaches the mount first: a page read, `lseek`, or a lock before an
 //!   append. So it is [lowered](lower) only then, or by a `stat`.
 
-mod appends;
-mod creation;
 mod following;
-mod inflation;
 mod lock;
 mod lower;
 mod page_reads;
 mod raise;
 
 use std::cell::Cell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use catena_client::{Attributes, Client, Handle, InodeId, Interrupt, SizePin};
+use catena_client::{Attributes, Client, InodeId, Interrupt};
 use catena_wire::ThreadPool;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::{Errno, Result};
@@ -53,11 +50,6 @@ pub struct Sizes {
     pub changing: RwLock<()>,
     /// Set while a handover keeps requests from being received, including those of settles.
     pub is_quiescing: AtomicBool,
-    pub is_handing_over: AtomicBool,
-    /// See [`Self::keep_exact`].
-    exact_handles: Mutex<HashMap<Handle, SizePin>>,
-    /// The inodes whose locks the mount should let go. A search for them has a copy.
-    awaited_by_the_killed: Arc<Mutex<Vec<u64>>>,
     /// The nodes that are being [adjusted](Self::adjust_soon).
     adjusting: Mutex<HashSet<u64>>,
     /// The nodes whose passed sizes are being [forgotten](Self::forget_passed_soon).
@@ -85,9 +77,6 @@ impl Sizes {
             threads,
             changing,
             is_quiescing,
-            is_handing_over: AtomicBool::new(false),
-            exact_handles: Mutex::default(),
-            awaited_by_the_killed: Arc::default(),
             adjusting,
             forgetting,
             held_up,
@@ -101,7 +90,7 @@ impl Sizes {
     ///
     /// While a thread truncates or allocates, some kernels give `stat` the smaller of the reply's size and their own. Such a
     /// call can begin after the reply has left, so the kernel must have at least that size by then.
-    pub fn stat(self: &Arc<Self>, node: u64, is_opening: impl FnOnce() -> bool) -> Result<Attributes> {
+    pub fn stat(self: &Arc<Self>, node: u64) -> Result<Attributes> {
         let inode = self.inode(node);
         // A voided reply would void that of an `lseek`'s settle too.
         let is_settling =
@@ -110,7 +99,7 @@ impl Sizes {
             pause()?;
         }
         let (high, epoch) = self.look(node, |it| (it.high(), it.epoch()));
-        let found = self.client.getattr_on_path(inode, is_opening).errno()?;
+        let found = self.client.getattr(inode).errno()?;
         if found.size < high && !self.try_to_lower(node, BRIEF_WAIT, &|| self.client.size(inode))? {
             self.adjust_soon(node);
         }
@@ -132,21 +121,17 @@ impl Sizes {
     }
 
     /// Fetches the attributes for the `GETATTR` of an `lseek`, which then uses the kernel's size.
-    pub fn seek(self: &Arc<Self>, lock: &InodeLock, request: InHeader) -> Result<Attributes> {
-        let (node, inode) = (lock.node, self.inode(lock.node));
-        let (fetch, pin) = (|| self.client.size(inode), self.pin(node)?);
+    pub fn seek(self: &Arc<Self>, node: u64, request: InHeader) -> Result<Attributes> {
+        let (inode, lock) = (self.inode(node), self.held_by(node, request)?);
+        let fetch = || self.client.size(inode);
         loop {
             let epoch = self.look(node, RememberedSize::epoch);
             let found = self.client.getattr(inode).errno()?;
             self.raise_from(node, (found.size, epoch), true, &fetch)?;
             if self.look(node, RememberedSize::high) > found.size {
-                self.lower_by_stat(lock, &fetch)?;
+                self.lower_by_stat(&lock, &fetch)?;
             }
-            let end =
-                |it: &mut RememberedSize| it.end_seek(request.unique, request.pid, found.size).then_some(());
-            if self.files.claim_answer(node, Some(request), end) != Some(None) {
-                drop(pin);
-                self.inflate_again_soon(inode);
+            if self.change(node, |it| it.end_seek(request.unique, request.pid, found.size)) != Some(false) {
                 return Ok(found);
             }
             pause()?;
@@ -155,17 +140,13 @@ impl Sizes {
 
     /// Gives the kernel the file's true size, however long that takes. The caller must not have the inode lock.
     pub fn make_exact(self: &Arc<Self>, node: u64) -> Result<()> {
-        let _pin = self.pin(node)?;
-        self.make_exact_to(node, &|| self.client.size(self.inode(node)))
-    }
-
-    fn make_exact_to(self: &Arc<Self>, node: u64, fetch: Fetch) -> Result<()> {
+        let fetch = || self.client.size(self.inode(node));
         let (high, epoch) = self.look(node, |it| (it.high(), it.epoch()));
         let size = fetch().errno()?;
-        while size < high && !self.try_to_lower(node, BRIEF_WAIT, fetch)? {
+        while size < high && !self.try_to_lower(node, BRIEF_WAIT, &fetch)? {
             pause()?;
         }
-        self.raise_from(node, (size, epoch), false, fetch)
+        self.raise_from(node, (size, epoch), false, &fetch)
     }
 
     /// Call last before `size` is sent in the reply to a `GETATTR`.

@@ -17,7 +17,6 @@ use crate::fuse::caller::{AnsweredCall, is_runnable};
 use crate::fuse::own_calls::remembered_size;
 use crate::kernel::lease_waits::may_be_one_folio;
 use crate::kernel::sizes::{Caller, RememberedSize, Step, Update};
-use crate::memory::ReadData;
 
 /// After this many attempts, a holder of the inode lock that has made no request is taken to be waiting for the read.
 const MAX_BLOCKED_ATTEMPTS: u32 = 25;
@@ -28,21 +27,18 @@ pub struct PageFit<'sizes> {
     node: u64,
     bytes: Range<u64>,
     blocked_attempts: u32,
-    /// The kernel is about to zero the pages from here on.
-    zeroed_from: Option<u64>,
     /// The last update that was in the way: its request, and its caller.
     watched: Option<(u64, AnsweredCall)>,
 }
 
 impl<'sizes> PageFit<'sizes> {
     pub fn new(sizes: &'sizes Arc<Sizes>, node: u64, bytes: Range<u64>) -> Self {
-        Self { sizes, node, bytes, blocked_attempts: 0, zeroed_from: None, watched: None }
+        Self { sizes, node, bytes, blocked_attempts: 0, watched: None }
     }
 
     /// Call under the lease, before reading from a file of `size` bytes. Returns false if the read must start again.
     pub fn reach(&mut self, size: u64) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
-        self.zeroed_from = None;
         sizes.files.change(node, |file| file.paged_size = size);
         // `getattr` may ask meta, and so wait for a recall that waits for this read.
         let fetched =
@@ -50,12 +46,10 @@ impl<'sizes> PageFit<'sizes> {
         if sizes.try_to_raise(node, fetched, false, BRIEF_WAIT)? == Step::Done {
             return Ok(true);
         }
-        // A truncate waits for the pages. One that extends the file may do so before it applies its size, to zero from the old.
+        // A truncate applies its size, and then waits for the pages.
         let is_answered = matches!(sizes.look(node, RememberedSize::update), Update::Answered { .. });
-        let answered = sizes.look(node, RememberedSize::low);
-        let remembered = remembered_size(node)?.min(answered);
-        if is_answered && answered >= size.min(self.bytes.end) {
-            self.zeroed_from = Some(remembered);
+        let remembered = remembered_size(node)?.min(sizes.look(node, RememberedSize::low));
+        if is_answered && remembered >= size.min(self.bytes.end) {
             return Ok(true);
         }
         let is_inside = self.bytes.start < remembered;
@@ -63,18 +57,13 @@ impl<'sizes> PageFit<'sizes> {
         let would_be_zeroed = sizes.files.look(node, |file| {
             matches!(file.size.update(), Update::Answered { request, .. } if Some(request) == file.zeroing_request)
         });
-        self.try_again(is_inside && would_be_zeroed != Some(true))
+        self.try_again(|| is_inside && would_be_zeroed != Some(true))
     }
 
-    /// Call under the lease, once the bytes have been read. Returns false if the read must start again.
-    pub fn end(&mut self, filled: &ReadData) -> Result<bool> {
+    /// Call under the lease, once `length` bytes have been read. Returns false if the read must start again.
+    pub fn end(&mut self, length: u64, may_be_fault: impl FnOnce() -> bool) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
-        let end = self.bytes.start + filled.length() as u64;
-        if let Some(from) = self.zeroed_from.filter(|&from| from < end)
-            && filled.joined()[from.saturating_sub(self.bytes.start) as usize..].iter().any(|&byte| byte != 0)
-        {
-            return self.try_again(false);
-        }
+        let end = self.bytes.start + length;
         let may_be_longer = |it: &RememberedSize| it.high() > end || it.update() != Update::None;
         if end == self.bytes.end || !sizes.look(node, may_be_longer) || remembered_size(node)? <= end {
             return Ok(true);
@@ -90,8 +79,7 @@ impl<'sizes> PageFit<'sizes> {
             }
             sizes.lower_without_lock(node);
         }
-        // Even a page that a fault has asked for would give its zeros to `sendfile`.
-        self.try_again(false)
+        self.try_again(|| length > 0 && may_be_fault())
     }
 
     /// Whether the caller of an update may still be in that call, but waits for no page. It is safe to wait for such a thread.
@@ -111,8 +99,9 @@ impl<'sizes> PageFit<'sizes> {
     }
 
     /// If the read is in the way of the settle, it fails: the kernel repeats read-ahead by itself, and past the end `SIGBUS` is
-    /// right. A fault is answered instead if its page `is_right` whichever size the kernel has.
-    fn try_again(&mut self, is_right: bool) -> Result<bool> {
+    /// right. Only a fault inside the file `must_succeed`. Its page is right for a mapping, and the settle drops it. Until then
+    /// `sendfile` can give out its zeros: see `journal/bugs/sendfile-gives-zeros-beside-a-fault-and-a-punch.md`.
+    fn try_again(&mut self, must_succeed: impl FnOnce() -> bool) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
         sizes.adjust_soon(node);
         std::thread::sleep(Duration::from_millis(1));
@@ -120,7 +109,7 @@ impl<'sizes> PageFit<'sizes> {
         self.blocked_attempts += u32::from(!is_served && sizes.settles.is_blocked(node));
         if self.blocked_attempts < MAX_BLOCKED_ATTEMPTS {
             pause().map(|()| false)
-        } else if may_be_one_folio(&self.bytes) && is_right {
+        } else if may_be_one_folio(&self.bytes) && must_succeed() {
             // Otherwise the kernel might take the end of a short answer for its size.
             sizes.device.drop_attributes(node);
             Ok(true)

@@ -4,7 +4,6 @@
 //! pages dropped, and this host's [drops the last page](crate::kernel::files::Files::exposed_by) before it changes the file.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
@@ -21,7 +20,7 @@ const CHECK_INTERVAL: Duration = Duration::from_micros(500);
 /// A raise without the lock is as right as one with it, but more writes must then be inspected. This limit applies while the
 /// mount serves no write that could be holding the lock.
 const MAX_WAIT_FOR_LOCK: Duration = Duration::from_millis(250);
-/// About ten seconds, for a node that the kernel has evicted. No descriptor can use its size.
+/// About ten seconds. The kernel has a new node only once the caller of its `CREATE` has had a core.
 const MAX_POLLS_FOR_NODE: u32 = 40_000;
 /// About a second, after which a call counts as held up.
 const QUICK_POLLS_FOR_UPDATE: u32 = 50;
@@ -54,9 +53,7 @@ impl Sizes {
             match self.try_to_raise(node, fetched, is_urgent, MAX_WAIT_FOR_LOCK) {
                 Ok(Step::Done) => return Ok(()),
                 Ok(Step::FetchAgain) => fetched = self.fetch(node, fetch)?,
-                Err(Errno::NOENT) if !self.is_being_created(node) && polls_for_node.next().is_none() => {
-                    return Err(Errno::IO);
-                }
+                Err(Errno::NOENT) if polls_for_node.next().is_none() => return Err(Errno::IO),
                 Ok(Step::AwaitUpdate { request }) => {
                     while !self.await_slow_update(node, request)? {
                         if polls_for_update.next().is_none()
@@ -83,9 +80,7 @@ impl Sizes {
         max_wait_for_lock: Duration,
     ) -> Result<Step> {
         let is_writable = || self.client.is_open_for_writing(self.inode(node));
-        // Both the lock and a measurement only spare plain writes an inspection, and a log's appenders seldom let the lock go.
-        let is_log = is_urgent && self.client.has_only_appenders(self.inode(node));
-        let prefers_lock = !max_wait_for_lock.is_zero() && !is_log && is_writable();
+        let prefers_lock = !max_wait_for_lock.is_zero() && is_writable();
         let (mut wanted, mut _lock) = (Wanted { size, epoch, is_urgent, prefers_lock }, None);
         loop {
             let changing = self.changing.read();
@@ -101,8 +96,7 @@ impl Sizes {
                 Step::Raise => {
                     if !self.look(node, RememberedSize::is_exact)
                         && size != INFLATED_SIZE
-                        && !is_log
-                        && let Some(remembered) = self.ask_kernel(node)
+                        && let Ok(remembered) = remembered_size(node)
                     {
                         self.change(node, |it| it.measure_before_raise(remembered));
                     }
@@ -116,11 +110,6 @@ impl Sizes {
         }
     }
 
-    /// Asking takes a request, which is not received during a handover.
-    fn ask_kernel(&self, node: u64) -> Option<u64> {
-        (!self.is_quiescing.load(Relaxed)).then(|| remembered_size(node).ok())?
-    }
-
     /// The kernel sets the size, and then waits for the last page, whose read may be waiting for this raise.
     fn notify(&self, node: u64, size: u64) -> Result<()> {
         if size == INFLATED_SIZE {
@@ -130,10 +119,7 @@ impl Sizes {
         self.threads.run(move || _ = finish.send(device.raise_size(node, size)));
         loop {
             match finished.recv_timeout(CHECK_INTERVAL) {
-                Err(RecvTimeoutError::Timeout)
-                    if self.files.size_if_paged(node).is_some()
-                        && self.ask_kernel(node).is_some_and(|it| it >= size) =>
-                {
+                Err(RecvTimeoutError::Timeout) if remembered_size(node).is_ok_and(|it| it >= size) => {
                     return Ok(());
                 }
                 Err(RecvTimeoutError::Timeout) => {}

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use catena_client::{InodeId, Interrupt, StalledPages};
+use catena_client::{InodeId, Interrupt};
 use rustix::io::{Errno, Result};
 
 use super::Files;
@@ -46,11 +46,6 @@ impl Files {
         })
     }
 
-    /// Whether a read of the page at `offset` is being served, or waits for a change.
-    pub fn is_reading_page(&self, node: u64, offset: u64) -> bool {
-        self.page_reads.is_reading(node, offset)
-    }
-
     /// Call before a direct read through `node`, for which the kernel writes back only that node's pages.
     pub fn write_back_aliases(
         &self,
@@ -58,9 +53,11 @@ impl Files {
         node: u64,
         bytes: Range<u64>,
         is_writable: impl FnOnce() -> bool,
-    ) -> Result<()> {
+    ) {
         let aliases = self.aliases_with_pages(inode, node);
-        if !aliases.is_empty() && is_writable() { self.drop_for_change(aliases, &bytes) } else { Ok(()) }
+        if !aliases.is_empty() && is_writable() {
+            let _ = self.drop_for_change(aliases, &bytes);
+        }
     }
 
     /// The drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the request that is
@@ -116,25 +113,17 @@ impl Files {
         }
     }
 
-    /// For a drop that waits for the write-back of `held`. Returns false if other pages may be left, because the kernel has
-    /// stopped writing them back. A truncate or a sync that has sent no request yet does that, while it waits for `held`.
-    pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>, stalled: StalledPages) -> bool {
+    /// For a drop that waits for the write-back of `held`. That must be answered soon if the others stall, since a truncate that
+    /// has sent no request yet may be waiting for it.
+    pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>) {
         let end = held.end.next_multiple_of(rustix::param::page_size() as u64);
-        self.nodes_with_pages(inode).into_iter().all(|node| {
-            let size = self.size_if_paged(node).unwrap_or(0).max(end);
-            let go_around = |bytes| drop_usable_pages(&self.device, [(node, size)].into_iter(), &bytes);
-            let drop_side = |side: Range<u64>| {
-                (stalled == StalledPages::GoAround && go_around(side.clone()))
-                    || self.drop_unless_stalled(node, side, Duration::from_secs(1))
-            };
-            let sides = [0..held.start, end..u64::MAX];
-            let has_dropped = sides.into_iter().filter(|side| !side.is_empty()).all(drop_side);
-            if has_dropped {
-                // The held pages cannot be dropped, but a drop that waits for one keeps it from being loaded.
-                go_around(held.clone());
+        for node in self.nodes_with_pages(inode) {
+            for side in [0..held.start, end..u64::MAX] {
+                self.drop_unless_stalled(node, side, Duration::from_secs(1));
             }
-            has_dropped
-        })
+            // The held pages cannot be dropped, but a drop that waits for one keeps it from being loaded.
+            drop_usable_pages(&self.device, [(node, end)].into_iter(), &held);
+        }
     }
 
     /// As [`Self::drop_pages`], for one node. It also waits for the pages that are being read.

@@ -28,15 +28,7 @@ pub fn remove(parent: InodeId, name: &str, directory: bool) -> Operation {
 
 pub fn rename((parent, name): (InodeId, &str), (new_parent, new_name): (InodeId, &str)) -> Operation {
     let (name, new_name, mode) = (name.into(), new_name.into(), RenameMode::Replace);
-    Operation::Rename {
-        parent,
-        name,
-        new_parent,
-        new_name,
-        mode,
-        requester: Requester::ROOT,
-        renew_parent: false,
-    }
+    Operation::Rename { parent, name, new_parent, new_name, mode, requester: Requester::ROOT }
 }
 
 impl Rig {
@@ -256,7 +248,7 @@ fn ordinary_calls_change_neither_a_snapshot_nor_its_container() {
     for operation in [
         acquire(inode, Want::Write),
         truncate(inode, 0),
-        Operation::SetAttributes { inode: container, changes, entry: None },
+        Operation::SetAttributes { inode: container, changes },
         Operation::Append { inode, bytes: vec![1].into() },
         Operation::RemoveXattr { inode, name: "user.a".into() },
         Operation::Link { inode, parent: tree, name: "link".into() },
@@ -368,16 +360,12 @@ fn a_volume_that_is_full_of_records_refuses_to_add_versions_but_lets_files_and_s
     rig.volume.settings.store_bytes = 100;
     rig.pass(Duration::from_secs(2));
     let changes = AttributeChanges { permissions: Some(0), ..Default::default() };
-    for refused in
-        [Operation::SetAttributes { inode: held, changes, entry: None }, create_snapshot(ROOT, "more")]
-    {
+    for refused in [Operation::SetAttributes { inode: held, changes }, create_snapshot(ROOT, "more")] {
         assert_eq!(rig.call(A, refused), Err(Error::VolumeFull));
     }
-    for allowed in [
-        Operation::SetAttributes { inode: newer, changes, entry: None },
-        unlink("held"),
-        delete_snapshot(ROOT, "s"),
-    ] {
+    for allowed in
+        [Operation::SetAttributes { inode: newer, changes }, unlink("held"), delete_snapshot(ROOT, "s")]
+    {
         rig.call(A, allowed).unwrap();
     }
 }

@@ -136,7 +136,7 @@ impl Model {
             }
             8..=11 => {
                 let mode = *[RenameMode::Replace, RenameMode::Exchange].choose(&mut self.random).unwrap();
-                Operation::Rename { parent, name, new_parent, new_name, mode, requester, renew_parent: false }
+                Operation::Rename { parent, name, new_parent, new_name, mode, requester }
             }
             12 => truncate(file, CHUNK * self.random.random_range(0..4)),
             13 => {
@@ -144,7 +144,6 @@ impl Model {
                 Operation::SetAttributes {
                     inode,
                     changes: AttributeChanges { permissions, ..Default::default() },
-                    entry: None,
                 }
             }
             14 => Operation::SetXattr { inode, name, value, mode: XattrMode::Any },

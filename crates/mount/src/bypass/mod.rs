@@ -1,5 +1,0 @@
-//! The mount's side of the library that `catena run` preloads. [`catena_bypass`] has the messages.
-
-pub mod descriptors;
-pub mod mappings;
-pub mod windows;
