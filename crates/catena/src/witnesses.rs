@@ -18,8 +18,6 @@ pub fn awaited(cluster: &Cluster, status: &Status, dismiss: bool) -> Vec<String>
         runtime().spawn(async move {
             match caller.call(&Request::AwaitedWitnesses { dismiss }, ANSWER_TIMEOUT).await {
                 Ok(Ok(Reply::Witnesses(names))) => return describe(volume, &names, dismiss),
-                // The previous release waits only for as long as chains do.
-                Err(catena_wire::Error::Unsupported { .. }) => {}
                 Ok(other) => {
                     tracing::warn!("asked for its witnesses, the meta server at {address} answered {other:?}")
                 }

@@ -23,8 +23,6 @@ enum Reason {
     Meta(meta::Error),
     Chain(Box<catena_chunk_client::Error>),
     Text(Cow<'static, str>),
-    /// The server runs an earlier release, which does not know the request.
-    Unsupported(String),
 }
 
 impl Error {
@@ -34,14 +32,6 @@ impl Error {
 
     pub(crate) fn io(reason: impl Into<Cow<'static, str>>) -> Self {
         Self::new(Errno::IO, reason)
-    }
-
-    pub(crate) fn unsupported(reason: String) -> Self {
-        Self { errno: Errno::IO, reason: Reason::Unsupported(reason) }
-    }
-
-    pub(crate) fn is_unsupported(&self) -> bool {
-        matches!(self.reason, Reason::Unsupported(_))
     }
 
     pub(crate) fn timed_out(reason: String) -> Self {
@@ -142,7 +132,6 @@ impl fmt::Display for Error {
             Reason::Meta(refusal) => refusal.fmt(formatter),
             Reason::Chain(error) => error.fmt(formatter),
             Reason::Text(text) => formatter.write_str(text),
-            Reason::Unsupported(text) => formatter.write_str(text),
         }
     }
 }
@@ -152,9 +141,7 @@ impl std::error::Error for Error {}
 impl From<Error> for io::Error {
     fn from(error: Error) -> Self {
         match error.reason {
-            Reason::Text(_) | Reason::Chain(_) | Reason::Unsupported(_) => {
-                Self::new(error.errno.kind(), error)
-            }
+            Reason::Text(_) | Reason::Chain(_) => Self::new(error.errno.kind(), error),
             Reason::Plain | Reason::Meta(_) => error.errno.into(),
         }
     }

@@ -104,11 +104,7 @@ impl Core {
     }
 
     fn ask_to_open(&self, inode: &Arc<Inode>, state: &mut Guard<'_>, purpose: Purpose) -> Result<()> {
-        match self.ask_for_info(inode, state, Operation::Open { inode: inode.id, purpose }, None) {
-            // A leader of protocol version 8 knows of no executions.
-            Err(error) if !error.is_unsupported() => Err(error),
-            _ => Ok(()),
-        }
+        self.ask_for_info(inode, state, Operation::Open { inode: inode.id, purpose }, None).map(drop)
     }
 
     /// Answers meta's query, once the kernel has reported every `close` and exit that came before it.

@@ -21,8 +21,6 @@ pub async fn renew_for_ever(term: &Arc<Term>, manager: &LeaderClient<Manager>) -
         let set = |supply| term.with_volume(|volume| volume.set_supply(supply));
         match manager.round(&request, ATTEMPT_TIMEOUT, Instant::now() + 4 * ATTEMPT_TIMEOUT).await {
             Ok(Response::Room(room)) => set(Supply::Known(room, asked)),
-            // The claim was downgraded for a manager of the previous release.
-            Ok(Response::Era(_)) => set(Supply::Unlimited),
             // The last limit stays, and writes beyond it wait.
             answer => tracing::debug!(?answer, "the manager has not said how much room there is"),
         }

@@ -45,11 +45,6 @@ impl Service for Manager {
     fn is_not_leader(response: &Response) -> bool {
         matches!(response, Response::NotLeader)
     }
-
-    /// The previous release sets no limit on room. Its standbys would refuse a claim too, but only its leader answers `Era`.
-    fn downgrade(request: &Request, version: u16) -> Option<Request> {
-        (version < 9 && matches!(request, Request::ClaimRoom(_))).then_some(Request::Era)
-    }
 }
 
 impl Elected for Manager {

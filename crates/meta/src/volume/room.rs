@@ -41,7 +41,7 @@ const RANGE_RECALL_INTERVAL: Duration = Duration::from_millis(500);
 /// What a leader knows of the cluster's free space.
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Supply {
-    /// The manager runs the previous release, and sets no limit.
+    /// No manager is asked, as in a simulation.
     #[default]
     Unlimited,
     /// The manager has yet to answer.
