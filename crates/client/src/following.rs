@@ -37,6 +37,8 @@ pub(crate) struct Following {
     queried: Serial,
     /// A lease generation, and a size that the followers have been given during it.
     announced: (u64, u64),
+    /// A thread is announcing the size for calls that have ended, and whether it must do so once more.
+    late_announcement: Option<bool>,
     /// When this client last set the size. The size in an earlier notice may be too large.
     pub resized: Serial,
 }
@@ -49,6 +51,11 @@ impl Following {
     /// Meta queries each writer for the sake of a new follower.
     pub fn record_query(&mut self, serial: Serial) {
         (self.is_followed, self.queried) = (true, self.queried.max(serial));
+    }
+
+    /// Meta queries only the holders of write leases, and an append can outlast its lease.
+    pub fn record_unleased_write(&mut self) {
+        self.is_followed = true;
     }
 
     pub fn record_closed(&mut self) {
@@ -160,7 +167,7 @@ impl Core {
     ///
     /// The change has been made, so a failure here is not the call's. It means that the caller is being killed, or that
     /// this client is stopping.
-    pub fn announce_size(&self, inode: &Arc<Inode>, state: &mut Guard<'_>, end: Option<u64>) {
+    pub fn announce_size(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, end: Option<u64>) {
         if !state.must_announce(end.unwrap_or(u64::MAX)) {
             return;
         }
@@ -168,8 +175,26 @@ impl Core {
         let operation = Operation::AnnounceSize { inode: inode.id, end: end.map(|_| announced.1) };
         match self.ask_for_info(inode, state, operation, None) {
             Ok(_) => state.following.announced = state.following.announced.max(announced),
-            Err(error) => tracing::debug!(inode = %inode.id, "a new size was not announced: {error}"),
+            Err(_) => self.announce_size_soon(inode, state),
         }
+    }
+
+    /// For a call that cannot wait. Meta itself tells the followers of published growth, but not of growth that is still buffered.
+    pub fn announce_size_soon(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
+        if !state.following.is_followed || state.following.late_announcement.replace(true).is_some() {
+            return;
+        }
+        let (core, inode) = (self.clone(), inode.clone());
+        self.tasks.run(move || {
+            let state = &mut inode.state.lock();
+            while state.following.late_announcement.take() == Some(true) {
+                state.following.late_announcement = Some(false);
+                let operation = Operation::AnnounceSize { inode: inode.id, end: None };
+                if let Err(error) = core.ask_for_info(&inode, state, operation, None) {
+                    tracing::debug!(inode = %inode.id, "a new size was not announced: {error}");
+                }
+            }
+        });
     }
 
     pub fn answer_size_notice(&self, inode: &Inode, query: Serial, buffered_size: Option<u64>) {

@@ -225,7 +225,7 @@ impl Workers {
             };
             let request = Request::parse(&buffer[..length])?;
             let (header, part) = (request.header, Part::of(&request));
-            let _counted = self.adapter.sizes.queue.receive(header);
+            let counted = self.adapter.sizes.queue.receive(header);
             self.note_release(&request);
             let ticket = parts.receive(slot, Some(&request));
             let is_write_back = header.opcode == opcode::WRITE
@@ -238,7 +238,7 @@ impl Workers {
             let held = self.memory.hold(buffer, length);
             self.stop_receiving();
             self.finish_suspended(slot, self.serve(header, part, ticket.is_some(), held));
-            drop(ticket);
+            drop((ticket, counted));
             if is_write_back {
                 self.adapter.write_backs.answer(header.unique);
             }

@@ -118,6 +118,9 @@ pub struct WriteOptions<'caller> {
     /// Called before the bytes are copied: from then on the write cannot fail, and every other call sees it. The
     /// file is locked meanwhile, so this must be quick and must not call back.
     pub accepted: Option<&'caller dyn Fn()>,
+    /// Called if the write goes to the file's true end instead of the kernel's offset. If this client follows the file,
+    /// `accepted` is then not called, because the kernel's size must be raised before the write returns.
+    pub moved: Option<&'caller dyn Fn()>,
     /// Memory that the client may send from without copying. The write's bytes must lie within it.
     pub zero_copy: Option<&'caller ZeroCopyBuffer>,
     /// The caller will call [`Client::sync_own_writes`] before it tells anyone that the write has succeeded.
@@ -296,9 +299,14 @@ impl Core {
             let size = state.attributes.size;
             state.long_appends.record_step(size);
         }
-        let offset = outcome.map_err(|error| {
-            error.after_change_if(write.bytes.len() < bytes.len() || write.progress.has_begun())
-        })?;
+        let has_begun = write.bytes.len() < bytes.len() || write.progress.has_begun();
+        if state.mode.epoch().is_none() {
+            state.following.record_unleased_write();
+        }
+        if outcome.is_err() && has_begun {
+            self.announce_size_soon(&file.inode, state);
+        }
+        let offset = outcome.map_err(|error| error.after_change_if(has_begun))?;
         if write.must_commit {
             self.committing(&file.inode, state, Self::sync).map_err(Error::after_partial_change)?;
             file.check_writes(state)?;
@@ -327,7 +335,10 @@ impl Core {
                 Position::FromKernel(kernel_offset) if is_uncertain => {
                     write.position = match Guard::unlocked(state, kernel_offset.write_kind) {
                         WriteKind::Offset => Position::At(kernel_offset.offset),
-                        WriteKind::Append => Position::AnyEnd,
+                        WriteKind::Append => {
+                            write.write_options.moved.inspect(|moved| moved());
+                            Position::AnyEnd
+                        }
                         WriteKind::Unknown => {
                             self.check_size(state, write, kernel_offset)?;
                             position
@@ -437,7 +448,8 @@ impl Core {
         // The write cannot be refused any more, so the mount may reply to the kernel while the bytes are being buffered.
         state.mark_unsynced()?;
         state.owner.iter_mut().for_each(|owner| owner.last_write_bytes = range.end - range.start);
-        let may_return = !write.must_commit && !state.must_announce(range.end);
+        let must_raise = write.position.offset().is_none() && state.following.handles > 0;
+        let may_return = !write.must_commit && !must_raise && !state.must_announce(range.end);
         write.write_options.accepted.filter(|_| may_return).inspect(|accepted| accepted());
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {

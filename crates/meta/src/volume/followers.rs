@@ -7,6 +7,9 @@
 //! A follower fetches the size, which has buffered writes published. So for writes under range leases the notice has the
 //! size, and the round serves only the announcements within that size.
 //!
+//! A writer can die before it has announced. So meta itself starts a round for the followers that still lack a size which was
+//! published [`ANNOUNCEMENT_DUE`] ago. They fetch only the published size, which takes no lease from any writer.
+//!
 //! Invariants:
 //! - A follower is taken to have more than the published size only while a range lease covers the end of such a write.
 //! - A writer skips its announcements only after an inode's information has said that no other client follows.
@@ -16,6 +19,7 @@
 //! Nothing here is stored. Followers say so in their claims.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use catena_types::{CHUNK_BYTES, ClientId, InodeId, Moment};
 use catena_wire::meta::{Notice, Serial};
@@ -25,6 +29,16 @@ use super::leases::Right;
 use super::sessions::LEASE_EXPIRES_AFTER;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, Volume};
+
+/// Far longer than a living writer takes to announce a size.
+pub(super) const ANNOUNCEMENT_DUE: Duration = Duration::from_millis(100);
+
+/// A followed file's oldest growth that its followers may not have heard of.
+#[derive(Clone, Copy, Debug)]
+pub struct Growth {
+    published: Moment,
+    size: u64,
+}
 
 /// One file's followers.
 #[derive(Debug, Default)]
@@ -68,7 +82,7 @@ struct Round {
     size: u64,
     /// A lone announcer is not told of its own change.
     skipped: Option<ClientId>,
-    /// The followers are given `size`, and fetch nothing.
+    /// The followers fetch only the published size, so the round serves no announcement past `size`.
     is_buffered: bool,
 }
 
@@ -99,6 +113,10 @@ impl Volume {
     pub(super) fn add_follower_with_size(&mut self, inode: InodeId, client: ClientId, size: u64) {
         let (since, followers) = (Serial(self.serial), self.followers.entry(inode).or_default());
         followers.clients.entry(client).or_insert(Follower { since, size }).since = since;
+        // The last leader may have ended before it could tell this follower.
+        if size < self.published_size(inode) && self.tree.write_epochs.contains_key(&inode) {
+            self.record_growth(inode);
+        }
     }
 
     /// The file is being cut to `size`, which any follower's kernel may adopt.
@@ -187,15 +205,61 @@ impl Volume {
             announcers.insert(client);
             let skipped = (announcers.len() == 1).then_some(client);
             let buffered_size = is_buffered.then_some(followers.buffered_size);
-            followers.round = Round { serial, size: buffered_size.unwrap_or(size), skipped, is_buffered };
-            let told = followers.clients.keys().copied().filter(|&it| Some(it) != skipped);
-            let notice = SizeNotice { sent: self.now.moment, inherited: None };
-            for follower in Vec::from_iter(told) {
-                self.await_size(inode, follower, notice);
-                self.notify(follower, Gate::default(), Notice::SizeChanged { inode, serial, buffered_size });
-            }
+            let round = Round { serial, size: buffered_size.unwrap_or(size), skipped, is_buffered };
+            let told = Vec::from_iter(followers.clients.keys().copied().filter(|&it| Some(it) != skipped));
+            self.tell_followers(inode, round, told, buffered_size);
         }
         Err(AttemptError::Wait(inode))
+    }
+
+    fn tell_followers(
+        &mut self,
+        inode: InodeId,
+        round: Round,
+        told: Vec<ClientId>,
+        buffered_size: Option<u64>,
+    ) {
+        let (serial, notice) = (round.serial, SizeNotice { sent: self.now.moment, inherited: None });
+        self.followers.entry(inode).or_default().round = round;
+        for follower in told {
+            self.await_size(inode, follower, notice);
+            self.notify(follower, Gate::default(), Notice::SizeChanged { inode, serial, buffered_size });
+        }
+    }
+
+    /// The followers that are not known to have `size`.
+    fn followers_behind(&self, inode: InodeId, size: u64) -> impl Iterator<Item = ClientId> {
+        let followers = self.followers.get(&inode).into_iter().flat_map(|it| &it.clients);
+        followers.filter(move |(_, it)| it.size < size).map(|(&client, _)| client)
+    }
+
+    /// Call after each change to the file's record.
+    pub(super) fn record_growth(&mut self, inode: InodeId) {
+        if self.followers.contains_key(&inode) && !self.growths.contains_key(&inode) {
+            let size = self.published_size(inode);
+            // An owner has made the change itself.
+            if self.followers_behind(inode, size).any(|it| self.leases.owner(inode) != Some(it)) {
+                self.growths.insert(inode, Growth { published: self.now.moment, size });
+            }
+        }
+    }
+
+    /// Tells followers of the growth that no writer has announced.
+    pub(super) fn tick_followers(&mut self) {
+        let now = self.now.moment;
+        let is_due = |inode: &InodeId, growth: &mut Growth| {
+            now - growth.published >= ANNOUNCEMENT_DUE
+                && self.followers.get(inode).is_none_or(|it| it.awaited.is_empty())
+        };
+        for (inode, growth) in Vec::from_iter(self.growths.extract_if(.., is_due)) {
+            let size = self.published_size(inode);
+            let told = Vec::from_iter(self.followers_behind(inode, growth.size.min(size)));
+            if !told.is_empty() {
+                let round = Round { serial: self.next_serial(), size, skipped: None, is_buffered: true };
+                self.tell_followers(inode, round, told, Some(0));
+            }
+            self.record_growth(inode);
+        }
     }
 
     fn await_size(&mut self, inode: InodeId, follower: ClientId, notice: SizeNotice) {

@@ -212,6 +212,7 @@ pub struct Volume {
     leases: Leases,
     contention: Contention,
     followers: BTreeMap<InodeId, followers::Followers>,
+    growths: BTreeMap<InodeId, followers::Growth>,
     executions: BTreeMap<InodeId, executions::Execution>,
     /// Files that are shared, with the time of their last append.
     shared: BTreeMap<InodeId, Moment>,
@@ -258,6 +259,7 @@ impl Volume {
             leases: Leases::default(),
             contention: Contention::default(),
             followers: BTreeMap::new(),
+            growths: BTreeMap::new(),
             executions: BTreeMap::new(),
             shared: BTreeMap::new(),
             unshare_at: BTreeMap::new(),
@@ -369,6 +371,7 @@ impl Volume {
         self.apply_session_limits();
         self.contention.forget_old(now.moment);
         self.tick_backlogs();
+        self.tick_followers();
         self.unshare_uncontended();
         self.range_recalls.forget_old(now.moment);
         self.remind_of_orphans();
@@ -490,6 +493,7 @@ impl Volume {
         self.journal.record(&change, &self.tree);
         self.tree.apply(change);
         resized.into_iter().for_each(|inode| self.count_preallocation(inode));
+        resized.into_iter().for_each(|inode| self.record_growth(inode));
         creators.into_iter().for_each(|inode| self.drop_history_if_unused(inode));
     }
 

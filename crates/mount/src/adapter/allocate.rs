@@ -14,7 +14,10 @@ impl Adapter {
             self.client.clear_set_id_bits(InodeId(header.node)).errno()?;
         }
         let FallocateIn { offset, length, mode, .. } = request;
-        let allocate = |keeper| self.client.fallocate_and_keep(handle, offset, length, mode, keeper).errno();
+        let allocate = |keeper| {
+            let outcome = self.client.fallocate_and_keep(handle, offset, length, mode, keeper).errno();
+            outcome.inspect_err(|_| self.sizes.catch_up_soon(InodeId(header.node)))
+        };
         let (lock, end, mut keeper) =
             (self.sizes.held_by(node, header)?, offset.saturating_add(length), None);
         let extends = mode & libc::FALLOC_FL_KEEP_SIZE == 0;
@@ -32,7 +35,8 @@ impl Adapter {
         }
         if extends {
             // If the answer raised the size, the kernel would zero the last page from its old size on.
-            self.sizes.raise(node, true, &|| Ok(end)).map_err(|_| Errno::IO)?;
+            let raised = self.sizes.raise(node, true, &|| Ok(end));
+            raised.and_then(|()| self.sizes.show_to_aliases(node, end)).map_err(|_| Errno::IO)?;
         }
         if mode & !libc::FALLOC_FL_KEEP_SIZE != 0 {
             lock.punch();

@@ -101,6 +101,9 @@ impl Adapter {
         self.files.change(node, |file| file.has_waiting_truncate = false);
         let lock = lock?;
         let (attributes, keeper) = if has(set::SIZE) {
+            if request.size < self.sizes.look(node, |it| it.high()) {
+                lock.look_for_writes(|may_wait| self.retrievals.await_queue(&self.device, node, may_wait));
+            }
             self.truncate(node, header, &lock, handle, changes)?
         } else {
             lock.measure()?;

@@ -6,6 +6,7 @@ use rustix::io::{Errno, Result};
 use super::{Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, InHeader, TransferIn, WriteOut};
+use crate::kernel::sizes::Shown;
 use crate::memory::Memory;
 use crate::split::Part;
 use crate::split::steps::{StepReader, steps};
@@ -64,7 +65,7 @@ impl Adapter {
                     }
                 },
             );
-            match step {
+            match step.inspect_err(|_| self.sizes.catch_up_soon(target)) {
                 Ok(length) => copied += length as u64,
                 Err(errno) if copied == 0 => return Err(errno),
                 Err(_) => {}
@@ -77,6 +78,7 @@ impl Adapter {
         self.check_may_copy_into(target)?;
         if copied > 0 {
             let end = request.target_offset + copied;
+            self.sizes.show_written(request.target_node, Shown::Write { request: header.unique, end });
             self.sizes.change(request.target_node, |it| it.end_write(header.unique, end, false));
         }
         self.finish_inherited(request.target_node, Handle(request.target))?;

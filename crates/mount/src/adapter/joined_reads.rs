@@ -70,7 +70,8 @@ impl Adapter {
             if part.transfer.flags & libc::O_DIRECT == 0 { ReadKind::Buffered } else { ReadKind::Direct };
         let fill = || self.client.read_parts(handle, bytes.start, length, kind).errno();
         // The rest of the last chunk may exceed the longest request, but a longer request is still refused.
-        memory.read(length.min(MAX_DATA_BYTES.max(part.transfer.size as usize)), call, fill)
+        let filled = memory.read(length.min(MAX_DATA_BYTES.max(part.transfer.size as usize)), call, fill)?;
+        self.show_read(InodeId(part.header.node), bytes.start, filled)
     }
 
     /// Takes the bytes of `part` from `reader`. What that keeps, less than a chunk, is charged to no budget: the caller's

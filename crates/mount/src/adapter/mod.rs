@@ -258,6 +258,11 @@ impl Adapter {
                 }
             }
             opcode::LOOKUP => Answer::Small(self.lookup(header, node, arguments.name()?)?),
+            opcode::GETATTR if arguments.clone().take::<u32>()? & GETATTR_FH != 0 => {
+                let outcome = self.getattr(node, header, GETATTR_FH).map(|answer| reply_early(&answer));
+                self.sizes.change(node, |it| it.note_seek_answered(header.unique));
+                return outcome.map(|()| None);
+            }
             opcode::GETATTR => Answer::Small(self.getattr(node, header, arguments.take()?)?),
             opcode::MKDIR => Answer::Small(self.mkdir(header, node, arguments.take()?, arguments.name()?)?),
             opcode::RENAME => {

@@ -35,6 +35,16 @@ impl Adapter {
         Ok(Answer::Read { filled, _listed: Some(listed) })
     }
 
+    /// Call with the bytes of each direct read, before any of them is sent.
+    pub(super) fn show_read(&self, inode: InodeId, offset: u64, mut filled: ReadData) -> Result<ReadData> {
+        if let length @ 1.. = filled.length() as u64 {
+            // A raise can wait for a truncate, and that for a page read which needs this read's share of the memory.
+            let uncharge = || filled = ReadData::uncharged(std::mem::take(&mut filled.parts));
+            self.sizes.show_read(inode, offset + length, uncharge)?;
+        }
+        Ok(filled)
+    }
+
     /// Call before a direct read.
     pub(super) fn write_back_aliases(&self, node: u64, read: &TransferIn) {
         let (inode, bytes) =

@@ -10,6 +10,7 @@ use super::{AMBIGUOUS, Adapter, ToErrno, is_write_back};
 use crate::fuse::abi::{self, InHeader, TransferIn};
 use crate::fuse::own_calls::remembered_size;
 use crate::kernel::refusals::{Place, Repetition, WriteId, decide};
+use crate::kernel::sizes::Shown;
 use crate::kernel::write_kind::Received;
 use crate::split::Part;
 
@@ -69,17 +70,21 @@ impl Adapter {
                 reply();
             }
         };
+        let in_place = Shown::Write { request: header.unique, end };
         let accepted = || {
             if bytes.len() >= MIN_EARLY_REPLY_BYTES
                 && self.files.nodes_with_pages(inode).is_empty()
                 && !self.is_inherited(node, Handle(request.handle))
+                && self.sizes.needs_no_raise(node, in_place)
             {
                 answer();
             }
         };
+        let shown = Cell::new(in_place);
         // The kernel sends no FSYNC after a direct write, and `pwritev2` can ask for one on any handle.
         let options = WriteOptions {
             accepted: Some(&accepted),
+            moved: Some(&|| shown.set(Shown::Append)),
             zero_copy,
             ends_with_sync: request.flags & libc::O_DSYNC != 0,
         };
@@ -88,8 +93,17 @@ impl Adapter {
             .change_bytes(inode, node, changed, || {
                 self.store(node, write, may_be_append, known_kind, options)
             })
-            .map(|()| answer())
-            .inspect_err(|_| _ = self.sizes.change(node, |it| it.fail_write(header.unique)))
+            .inspect_err(|&errno| {
+                self.sizes.change(node, |it| it.fail_write(header.unique));
+                if errno != AMBIGUOUS {
+                    self.sizes.catch_up_soon(inode);
+                }
+            })?;
+        if !is_answered.get() {
+            self.sizes.show_written(node, shown.get());
+            answer();
+        }
+        Ok(())
     }
 
     fn store(

@@ -31,12 +31,16 @@ pub struct RememberedSize {
     highest: u64,
     /// A write has failed, after which the kernel counts no other part of the same call.
     has_failed_write: bool,
+    /// The size has been lowered while an asynchronous write inside the old size may have been in flight. The kernel does not
+    /// count the bytes of such a write.
+    has_overtaken_writes: bool,
+    /// The holder has found that no write is in flight.
+    has_no_writes: bool,
     passed: Vec<Passed>,
     holder: Option<Holder>,
     update: Update,
     raise: Option<Raise>,
-    /// The last request of an `lseek`, and its thread, which may have yet to read the size.
-    seeker: Option<(u64, u32)>,
+    seeker: Option<Seeker>,
     /// Counts the events after which a size that was fetched earlier may be too large.
     epoch: u64,
 }
@@ -87,6 +91,36 @@ struct Passed {
     last_request: u64,
 }
 
+/// The last `lseek`, whose thread may have yet to read the size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Seeker {
+    request: u64,
+    thread: u32,
+    /// Until the answer has left, the thread sleeps, and so looks as if it had returned.
+    is_answered: bool,
+}
+
+/// What a reply is about to show a program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shown {
+    /// The file has at least this size.
+    Size(u64),
+    /// A write has gone to the offset that the kernel gave it.
+    Write { request: u64, end: u64 },
+    /// A record has gone to the file's true end, which may lie past that offset.
+    Append,
+}
+
+impl Shown {
+    /// The kernel counts a write only for the node through which it was made.
+    pub fn to(self, is_own_node: bool) -> Self {
+        match self {
+            Self::Write { end, .. } if !is_own_node => Self::Size(end),
+            shown => shown,
+        }
+    }
+}
+
 /// A wish that the kernel have at least `size`.
 #[derive(Clone, Copy)]
 pub struct Wanted {
@@ -124,7 +158,8 @@ impl RememberedSize {
     pub fn inherited(highest: u64, passed: Option<RangeInclusive<u64>>, updater: Option<u32>) -> Self {
         let passed = Vec::from_iter(passed.map(|sizes| Passed { sizes, last_request: u64::MAX }));
         let update = updater.map(|thread| Update::Answered { request: 0, caller: Caller::Thread(thread) });
-        Self { high: highest, highest, passed, update: update.unwrap_or_default(), ..Self::default() }
+        let update = update.unwrap_or_default();
+        Self { high: highest, highest, has_overtaken_writes: true, passed, update, ..Self::default() }
     }
 
     pub fn check_invariants(&self) {
@@ -182,10 +217,30 @@ impl RememberedSize {
     }
 
     /// Whether a reply to a `stat` or a lookup that has this size must be voided. If it changed the kernel's size, its caller
-    /// would zero the rest of the last page, at a time that the mount cannot know.
+    /// would zero the rest of the last page, at a time that the mount cannot know. During a raise the kernel may have either size.
     pub fn must_void(&self, size: u64, has_pages: bool) -> bool {
         let is_settling = matches!(self.update, Update::Answered { caller: Caller::Mount, .. });
-        (self.low, self.high) != (size, size) || is_settling || (has_pages && self.applied != size)
+        (self.low, self.high) != (size, size)
+            || self.raise.is_some()
+            || is_settling
+            || (has_pages && self.applied != size)
+    }
+
+    /// Whether the size must be raised before that reply is sent.
+    pub fn may_miss(&self, shown: Shown) -> bool {
+        match shown {
+            Shown::Size(0) => false,
+            Shown::Write { request, .. } if self.holder == Some(Holder::Write { request }) => false,
+            // The holder may have fetched its size before these bytes were written.
+            _ if self.is_resizing() => true,
+            Shown::Size(size) => self.applied < size,
+            Shown::Write { end, .. } => self.has_overtaken_writes && self.applied < end,
+            Shown::Append => true,
+        }
+    }
+
+    pub fn may_have_overtaken_writes(&self) -> bool {
+        self.has_overtaken_writes
     }
 
     /// Whether the kernel may have had `size` when it made `request`.
@@ -209,7 +264,10 @@ impl RememberedSize {
         if wanted.epoch != self.epoch {
             return Step::FetchAgain;
         }
-        if let Some((request, thread)) = self.seeker.take_if(|_| size == INFLATED_SIZE) {
+        if size == INFLATED_SIZE && self.seeker.is_some_and(|seeker| !seeker.is_answered) {
+            return Step::Wait;
+        }
+        if let Some(Seeker { request, thread, .. }) = self.seeker.take_if(|_| size == INFLATED_SIZE) {
             self.update = Update::Answered { request, caller: Caller::Thread(thread) };
         }
         if let Update::Resizing { promised } = &mut self.update
@@ -294,6 +352,7 @@ impl RememberedSize {
     /// The lock has changed hands, so the last update has been applied.
     pub fn hold(&mut self, holder: Holder) {
         (self.holder, self.update, self.seeker) = (Some(holder), Update::None, None);
+        self.has_no_writes = false;
         if matches!(holder, Holder::Other { .. }) {
             (self.applied, self.has_failed_write) = (self.low, false);
         }
@@ -304,7 +363,7 @@ impl RememberedSize {
     pub fn try_to_bar(&mut self, request: u64) -> bool {
         let is_idle = (self.holder, self.update, self.raise) == (None, Update::None, None);
         if is_idle {
-            self.holder = Some(Holder::Barrier { request });
+            (self.holder, self.has_no_writes) = (Some(Holder::Barrier { request }), false);
             self.pass(Passed { sizes: self.low..=self.high, last_request: u64::MAX });
         }
         is_idle
@@ -336,12 +395,23 @@ impl RememberedSize {
     pub fn end_seek(&mut self, request: u64, thread: u32, size: u64) -> bool {
         let is_inflated =
             self.high.max(self.raise.map_or(0, |raise| raise.size)) >= INFLATED_SIZE.max(size + 1);
-        self.seeker = (!is_inflated).then_some((request, thread));
+        self.seeker = (!is_inflated).then_some(Seeker { request, thread, is_answered: false });
         !is_inflated
+    }
+
+    /// The answer to an `lseek` has left, or will be an error.
+    pub fn note_seek_answered(&mut self, request: u64) {
+        self.seeker.iter_mut().for_each(|seeker| seeker.is_answered |= seeker.request == request);
+    }
+
+    /// The holder has found that no write is in flight, so its update overtakes none.
+    pub fn note_no_writes(&mut self) {
+        (self.has_no_writes, self.has_overtaken_writes) = (true, false);
     }
 
     /// Call when no write can be in flight.
     pub fn forget_writes(&mut self) {
+        self.note_no_writes();
         self.passed = Vec::new();
         self.highest = self.high.max(self.raise.map_or(0, |raise| raise.size));
     }
@@ -363,6 +433,7 @@ impl RememberedSize {
         let before = std::mem::replace(&mut self.update, Update::Answered { request, caller });
         if let (Some(fetched), Update::Resizing { promised }) = (fetched, before) {
             let size = fetched.max(promised.unwrap_or(0));
+            self.has_overtaken_writes |= size < self.high && !self.has_no_writes;
             (self.applied, self.low, self.high) =
                 (self.applied.min(size), size, if self.is_barred() { self.high.max(size) } else { size });
             (self.highest, self.epoch) = (self.highest.max(size), self.epoch + 1);
@@ -409,6 +480,8 @@ mod tests {
         let inflated = Wanted { size: INFLATED_SIZE, epoch: 0, is_urgent: true, prefers_lock: false };
         let mut size = RememberedSize::exactly(10);
         assert!(size.end_seek(2, 7, 10));
+        assert_eq!(size.pursue(inflated), Step::Wait);
+        size.note_seek_answered(2);
         assert_eq!(size.pursue(inflated), Step::AwaitUpdate { request: 2 });
         size.finish(2);
         assert_eq!(size.pursue(inflated), Step::Raise);

@@ -1,6 +1,7 @@
 //! Announcements of a new size, and the clients that follow it.
 
 use super::*;
+use crate::volume::followers::ANNOUNCEMENT_DUE;
 use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 /// A file that A owns and B follows. B leaves its notices to the test.
@@ -121,4 +122,18 @@ fn a_write_inside_the_size_that_the_followers_have_waits_for_none_of_them() {
     rig.call(C, truncate(inode, 0)).unwrap();
     rig.call(C, truncate(inode, 2 * CHUNK)).unwrap();
     assert!(is_told(&mut rig, CHUNK));
+}
+
+#[test]
+fn followers_hear_of_growth_that_nobody_announces() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", CHUNK);
+    rig.info(B, Operation::FollowSize { inode });
+    rig.call(C, truncate(inode, 2 * CHUNK)).unwrap();
+    rig.notices(B);
+    rig.peer(B).behaviour = Behaviour::Manual;
+    rig.pass(2 * ANNOUNCEMENT_DUE);
+    confirm(&mut rig, B, true);
+    rig.pass(4 * ANNOUNCEMENT_DUE);
+    assert_eq!(rig.notices(B), []);
 }

@@ -69,7 +69,7 @@ impl Sizes {
         self.raise_all(inode, &|| self.client.size(inode))
     }
 
-    fn raise_all(self: &Arc<Self>, inode: InodeId, fetch: Fetch) -> Result<()> {
+    pub(super) fn raise_all(self: &Arc<Self>, inode: InodeId, fetch: Fetch) -> Result<()> {
         self.files.nodes().all(inode).into_iter().try_for_each(|node| self.raise(node, true, fetch))
     }
 

@@ -200,6 +200,21 @@ impl InodeLock {
         Ok(())
     }
 
+    /// Finds out whether a truncate can overtake a write. If so, later writes must raise the size themselves for a while.
+    /// `await_queue` waits, while its argument allows, until the kernel has handed out the requests that it has queued.
+    pub fn look_for_writes(&self, await_queue: impl FnOnce(&dyn Fn() -> bool) -> bool) {
+        let (queue, began) = (&self.sizes.queue, Instant::now());
+        let (have_writes_ended, may_wait) = (queue.watch(self.node), || began.elapsed() < BRIEF_WAIT);
+        if await_queue(&may_wait) && may_wait() {
+            while queue.has_write(self.node) && may_wait() {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+            if have_writes_ended() {
+                self.sizes.change(self.node, RememberedSize::note_no_writes);
+            }
+        }
+    }
+
     /// See [`RememberedSize::begin_resize`].
     pub fn begin_resize(&self) -> bool {
         self.sizes.change(self.node, RememberedSize::begin_resize) == Some(true)

@@ -1,7 +1,8 @@
 //! Controls the size that the kernel remembers for each file. [`crate::kernel::sizes`] decides, and these modules act.
 //!
 //! - Too small a size ends `sendfile`, asynchronous reads and mappings without a request. So it is [raised](raise) before
-//!   the call that extended the file returns: see [`following`].
+//!   the call that extended the file returns: see [`following`]. It is also raised before a reply shows that
+//!   the file is longer: see [`showing`].
 //! - Too large a size does harm only in a call that reaches the mount first: a page read, `lseek`, or a lock before an
 //!   append. So it is [lowered](lower) only then, or by a `stat`.
 
@@ -10,9 +11,10 @@ mod lock;
 mod lower;
 mod page_reads;
 mod raise;
+mod showing;
 
 use std::cell::Cell;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -54,6 +56,8 @@ pub struct Sizes {
     adjusting: Mutex<HashSet<u64>>,
     /// The nodes whose passed sizes are being [forgotten](Self::forget_passed_soon).
     forgetting: Mutex<HashSet<u64>>,
+    /// The files that are [catching up](Self::catch_up_soon), and whether each must fetch its size once more.
+    catching_up: Mutex<HashMap<InodeId, bool>>,
     /// Each call that waits long for an update has a copy.
     held_up: Arc<()>,
     /// The nodes whose [slow update](Self::await_slow_update) some call is watching.
@@ -79,6 +83,7 @@ impl Sizes {
             is_quiescing,
             adjusting,
             forgetting,
+            catching_up: Mutex::default(),
             held_up,
             watched,
             next_settle,
@@ -109,7 +114,7 @@ impl Sizes {
             let fetch = || self.client.getattr(inode).inspect(|&it| latest.set(it)).map(|it| it.size);
             self.raise_from(node, (found.size, epoch), false, &fetch)?;
         }
-        Ok(latest.get())
+        self.show_to_aliases(node, latest.get().size).map(|()| latest.get())
     }
 
     /// Whether a `stat` could get less than `size` from the kernel. A truncate's size counts only once its caller has woken
@@ -128,6 +133,7 @@ impl Sizes {
             let epoch = self.look(node, RememberedSize::epoch);
             let found = self.client.getattr(inode).errno()?;
             self.raise_from(node, (found.size, epoch), true, &fetch)?;
+            self.show_to_aliases(node, found.size)?;
             if self.look(node, RememberedSize::high) > found.size {
                 self.lower_by_stat(&lock, &fetch)?;
             }

@@ -19,7 +19,7 @@ use crate::kernel::sizes::{RememberedSize, Step, Wanted};
 const CHECK_INTERVAL: Duration = Duration::from_micros(500);
 /// A raise without the lock is as right as one with it, but more writes must then be inspected. This limit applies while the
 /// mount serves no write that could be holding the lock.
-const MAX_WAIT_FOR_LOCK: Duration = Duration::from_millis(250);
+pub(super) const MAX_WAIT_FOR_LOCK: Duration = Duration::from_millis(250);
 /// About ten seconds. The kernel has a new node only once the caller of its `CREATE` has had a core.
 const MAX_POLLS_FOR_NODE: u32 = 40_000;
 /// About a second, after which a call counts as held up.
@@ -43,14 +43,25 @@ impl Sizes {
     pub(super) fn raise_from(
         self: &Arc<Self>,
         node: u64,
+        fetched: (u64, u64),
+        is_urgent: bool,
+        fetch: Fetch,
+    ) -> Result<()> {
+        self.raise_within(node, fetched, is_urgent, MAX_WAIT_FOR_LOCK, fetch)
+    }
+
+    pub(super) fn raise_within(
+        self: &Arc<Self>,
+        node: u64,
         mut fetched: (u64, u64),
         is_urgent: bool,
+        max_wait_for_lock: Duration,
         fetch: Fetch,
     ) -> Result<()> {
         let (mut polls_for_node, mut polls_for_update) = (0..MAX_POLLS_FOR_NODE, 0..QUICK_POLLS_FOR_UPDATE);
         let mut held_up = None;
         loop {
-            match self.try_to_raise(node, fetched, is_urgent, MAX_WAIT_FOR_LOCK) {
+            match self.try_to_raise(node, fetched, is_urgent, max_wait_for_lock) {
                 Ok(Step::Done) => return Ok(()),
                 Ok(Step::FetchAgain) => fetched = self.fetch(node, fetch)?,
                 Err(Errno::NOENT) if polls_for_node.next().is_none() => return Err(Errno::IO),

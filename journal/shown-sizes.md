@@ -1,0 +1,31 @@
+# Raising the kernel's size before a reply shows it
+
+**Summary.** [Following](followed-sizes.md) kept a kernel's size from falling behind other hosts' calls that had returned. It left out this host's own appends, writes that a truncate had overtaken,
+bytes that were read before their writer returned, and writers that never returned. After two simultaneous appends, a copy lacked the last record in about 40% of tries.
+Now one function raises the size before any reply shows that the file is longer, and meta tells followers of growth that nobody has announced. A host that only writes, or only reads finished files, pays nothing.
+
+The code is `mount/src/adapter/sizes/showing.rs`, `RememberedSize::may_miss` and `meta/src/volume/followers.rs`. The options below were judged by reading and by the model. Only the chosen ones were built.
+
+## Which size, and when
+
+| Question | Options | Choice |
+|---|---|---|
+| To which size is it raised? | The end of the bytes shown; the file's size | The file's size. A read can end inside a record, and a copy would then end there too. |
+| Where does a read get that size? | As `stat` does; the published size | The published size, which covers every byte that a read can return. A `stat` recalls range leases, and can cost a silent writer its writes. |
+| Which appends raise it? | Those on a host that has had a notice since its last append; all that went to the true end | All, if the host follows. Another host's record can be ordered first and announced later. |
+| Which plain writes raise it? | All that end past the size and may lack the inode lock; only after a truncate that may have overtaken one | The second. After `O_TRUNC` no write inside the old size is known to have the lock. Each would be raised without it, and a later asynchronous overwrite at such a size would be [refused](ambiguous-writes.md). |
+| How does a truncate know that it overtakes no write? | By the requests' numbers; by a round trip through the kernel's queue | The round trip. A write that waits for a place among the background requests gets its number late. |
+
+## Growth that nobody announces
+
+| Option | Verdict |
+|---|---|
+| Make the announcement uninterruptible | A killed writer would wait 11 s for a dead follower, and a dead host still announces nothing. |
+| Meta starts a round at every change of the size | The writer's own announcement would then wait for a second round. |
+| **Meta starts a round for followers that still lack a size after 100 ms** | Chosen. The notice asks for the published size alone, so the previous release's mounts understand it. |
+
+Meta does not know of an owner's buffered growth, so a client also announces in the background for a call that was interrupted.
+
+## What was wrong on the way
+
+A worker counted a write as in flight until it had been parked and woken again, which can take ten seconds. That only delayed the forgetting of passed sizes before, but would have made most truncates seem to overtake a write.
