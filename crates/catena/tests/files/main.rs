@@ -15,6 +15,7 @@ mod late_changes;
 mod layouts;
 mod leases;
 mod locks;
+mod long_appends;
 mod mistakes;
 mod model;
 mod monitoring;

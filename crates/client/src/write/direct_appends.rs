@@ -23,6 +23,7 @@ use super::shared::in_parallel;
 use crate::budget::Credit;
 use crate::client::Core;
 use crate::handle::errors::ErrorCounts;
+use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode};
 use crate::piece::{Piece, pieces};
 use crate::session::Ticket;
@@ -32,6 +33,8 @@ use crate::{Error, Interrupt, Result, interrupt};
 pub(super) const MIN_DIRECT_BYTES: usize = 512 << 10;
 
 const STRIPE_WIDTH: usize = 64;
+/// The chunks of one record that are written at once.
+const MAX_PARALLEL_PIECES: usize = 16;
 const MAX_STRIPE_AGE: Duration = Duration::from_millis(500);
 const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
 /// Longer than a chain's failover. Giving up makes every appender of the file write its records again.
@@ -58,6 +61,30 @@ struct DirectAppend {
 }
 
 impl Core {
+    /// For a record that is too long to buffer, even for an owner. Meta grows the file over it in one step, so no fault
+    /// can leave a part of it. `bytes` are read only while the file is unlocked.
+    pub(super) fn append_whole(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        state: &mut Guard<'_>,
+        bytes: &[u8],
+    ) -> Result<u64> {
+        let too_long = |limit| Error::new(Errno::MSGSIZE, format!("one append can have at most {limit}"));
+        if bytes.len() as u64 > meta::MAX_DIRECT_APPEND_BYTES {
+            return Err(too_long("16 GiB"));
+        }
+        // The record must not land if an earlier write of this host's is lost.
+        self.committing(&file.inode, state, Self::step_down)?;
+        file.inode.wait_while(state, |state| state.pending_appends.keeps_lost_records())?;
+        file.check_writes(state)?;
+        match self.append_directly(&file.inode, state, bytes, false) {
+            Err(error) if error.is(meta::Error::Invalid) => {
+                Err(too_long("16 MiB until the meta servers have been upgraded"))
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Returns the record's offset. With `may_return_early` it may instead return 0, before the record is durable.
     pub(super) fn append_directly(
         self: &Arc<Self>,
@@ -232,7 +259,10 @@ impl DirectAppend {
         let write = |&piece: &Piece| {
             self.write_piece(placement, piece, bytes.slice(piece.in_buffer(offset)), silence_timeout)
         };
-        let Some(error) = in_parallel(&pieces, write).into_iter().find_map(Result::err) else {
+        let groups = Vec::from_iter(pieces.chunks(pieces.len().div_ceil(MAX_PARALLEL_PIECES)));
+        let Some(error) =
+            in_parallel(&groups, |group| group.iter().try_for_each(write)).into_iter().find_map(Result::err)
+        else {
             let is_unhealthy = |chain| !self.core.io.chunks.looks_healthy(chain);
             return PlacementOutcome::Written {
                 has_unhealthy_chain: placement.chunks.chains().into_iter().any(is_unhealthy),

@@ -175,17 +175,12 @@ impl Client {
         })
     }
 
-    /// Writes at the true end of the file, and returns where that was. Up to 16 MiB stay in one piece,
-    /// whoever else appends.
+    /// Writes at the true end of the file, in one piece whoever else appends, and returns where that was.
     pub fn append(&self, handle: Handle, bytes: &[u8]) -> Result<u64> {
-        self.change(handle, |file| {
-            let mut steps = bytes.chunks(MAX_STEP_BYTES);
-            let Some(first) = steps.next() else { return Ok(self.core.status(&file.inode)?.size) };
-            let offset = self.core.write_copy(file, Position::End, first)?;
-            steps
-                .try_for_each(|step| self.core.write_copy(file, Position::End, step).map(drop))
-                .map_err(Error::after_partial_change)?;
-            Ok(offset)
+        self.change(handle, |file| match bytes.len() {
+            0 => Ok(self.core.status(&file.inode)?.size),
+            1..=MAX_STEP_BYTES => self.core.write_copy(file, Position::End, bytes),
+            _ => self.core.write(file, Position::End, bytes, WriteOptions::default()),
         })
     }
 
@@ -323,6 +318,9 @@ impl Core {
         loop {
             if write.position.offset().is_none() {
                 self.become_appender(file, state)?;
+            }
+            if write.bytes.len() > MAX_STEP_BYTES {
+                return self.append_whole(file, state, write.bytes);
             }
             self.lease_to_buffer(&file.inode, state, write.want, write.unsynced())?;
             file.check_writes(state)?;

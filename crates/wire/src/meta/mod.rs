@@ -79,8 +79,8 @@ pub const POLL_WAIT: Duration = Duration::from_millis(400);
 pub const MOUNT_BIT: u64 = 1 << 62;
 /// The longest record that [`Operation::Append`] takes. A longer one needs [`Operation::OrderDirectAppend`].
 pub const MAX_APPEND_BYTES: usize = 1 << 20;
-/// The longest record that [`Operation::OrderDirectAppend`] takes.
-pub const MAX_DIRECT_APPEND_BYTES: u64 = 16 << 20;
+/// The longest record that [`Operation::OrderDirectAppend`] takes. In protocol version 9 it is 16 MiB.
+pub const MAX_DIRECT_APPEND_BYTES: u64 = 16 << 30;
 /// The longest range that one [`Operation::Reserve`] covers.
 pub const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// The most claims or releases to put in one request.
