@@ -36,7 +36,7 @@ sys.path.insert(0, sys.argv[1])
 import _native
 os.chdir("/")
 settings = json.loads(sys.argv[2])
-_native.serve_proxy(types.SimpleNamespace(**settings), settings["wait_seconds"] or 30)
+_native.serve_proxy(types.SimpleNamespace(**settings), min(settings["wait_seconds"] or 30, 30))
 """
 
 _RETRY_PAUSE_SECONDS = 0.05
@@ -61,6 +61,8 @@ def connect(settings: Settings, waits_for_ever: bool) -> _native.Session | None:
         return None
     library = os.path.dirname(_native.__file__)
     command = [sys.executable, "-I", "-S", "-c", _PROGRAM, library, json.dumps(asdict(settings))]
+    # The proxy may have been started by another job, and gives up by that job's limit.
+    gives_up_at = time.monotonic() + (settings.wait_seconds or 0)
     while True:
         try:
             session: _native.Session = native().Session.through_proxy(str(socket), command)
@@ -68,7 +70,7 @@ def connect(settings: Settings, waits_for_ever: bool) -> _native.Session | None:
         except ConnectionRefusedError:
             return None
         except TimeoutError:
-            if not waits_for_ever:
+            if not waits_for_ever and time.monotonic() >= gives_up_at:
                 raise
             time.sleep(_RETRY_PAUSE_SECONDS)
 

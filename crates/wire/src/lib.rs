@@ -40,6 +40,7 @@ pub mod storage;
 #[cfg(test)]
 mod tests;
 mod thread_pool;
+mod unix_peer;
 pub mod upgrade;
 
 pub use backoff::Backoff;
@@ -62,3 +63,4 @@ pub use listener::{Listener, Server};
 pub use priority::{Bulk, Processor, prioritise_connections, raise_priority, reset_priority};
 pub use protocol::{OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
 pub use thread_pool::{ThreadPool, spawn_at_default_priority};
+pub use unix_peer::unix_peer;

@@ -205,6 +205,10 @@ impl Connection {
         }
         let bytes = match &reply {
             Reply::Bytes(bytes) => &bytes[..],
+            Reply::InWindow(_) if self.window.is_none() => {
+                let _ = self.exchange(&Request::ForgetWindow);
+                return None;
+            }
             &Reply::InWindow(length) => self.window.as_mut()?.bytes().get(..length as usize)?,
             _ => return None,
         };

@@ -58,6 +58,8 @@ pub enum Request {
     Release(FileId),
     /// As `Open`, and answered with [`Reply::KnownLoss`].
     OpenWithKnownLoss(FileId),
+    /// The process could not map the window, so the next large read must bring a new one.
+    ForgetWindow,
 }
 
 /// The read proxy's answer to a request.

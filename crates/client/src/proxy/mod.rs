@@ -32,7 +32,7 @@ use crate::{Attributes, Client, Handle, OpenOptions, Result};
 /// The socket's directory is private when it is chosen. But a cleaner of `/tmp` may remove it while a job runs, and any
 /// user can then make it again.
 fn check_same_user(stream: &UnixStream) -> io::Result<()> {
-    if rustix::net::sockopt::socket_peercred(stream)?.uid == rustix::process::geteuid() {
+    if catena_wire::unix_peer(stream)?.uid == rustix::process::geteuid().as_raw() {
         Ok(())
     } else {
         Err(io::Error::new(io::ErrorKind::PermissionDenied, "the other end belongs to another user"))

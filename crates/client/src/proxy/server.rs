@@ -2,28 +2,29 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_wire::runtime;
+use catena_wire::{ThreadPool, runtime};
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::message::{Channel, FileId, MAX_INLINE_BYTES, Reply, Request};
 use super::window::Window;
 use super::{Reader, check_same_user};
-use crate::{Attributes, Client, Error, Handle, Result};
+use crate::{Attributes, Client, Error, Handle, Interrupt, Result};
 
 /// How long a thread waits for a connection's next request.
 const LINGER: Duration = Duration::from_millis(2);
-/// After this many requests, a connection goes to the back of the queue for threads.
-const MAX_REQUESTS_IN_A_ROW: usize = 64;
+const HANG_UP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Serves the processes that connect to `listener`, until none has been connected for `idle_timeout`. If the proxy has
@@ -31,7 +32,8 @@ const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// that keep asking would otherwise keep a proxy that works from taking its place.
 pub fn serve_proxy(listener: UnixListener, client: Result<Client>, idle_timeout: Duration) -> io::Result<()> {
     listener.set_nonblocking(true)?;
-    let (proxy, began) = (Arc::new(Proxy { client, files: Mutex::default() }), Instant::now());
+    let threads = ThreadPool::new("proxy", usize::MAX);
+    let (proxy, began) = (Arc::new(Proxy { client, threads, files: Mutex::default() }), Instant::now());
     runtime().block_on(async {
         let (listener, mut connections) = (tokio::net::UnixListener::from_std(listener)?, JoinSet::new());
         for number in 0.. {
@@ -52,6 +54,8 @@ pub fn serve_proxy(listener: UnixListener, client: Result<Client>, idle_timeout:
 
 struct Proxy {
     client: Result<Client>,
+    /// One for each call in progress, so that calls which wait for one volume delay no others.
+    threads: Arc<ThreadPool>,
     /// The open files, each with the number of the connection that opened it. Any connection may use a file, but it is
     /// closed when that connection ends.
     files: Mutex<HashMap<FileId, (Handle, u64)>>,
@@ -75,7 +79,26 @@ impl Connection {
             Self { proxy, number, channel: Channel::new(stream), window: None, unsent: None };
         loop {
             connection.await_request().await?;
-            connection = spawn_blocking(|| connection.serve_requests()).await??;
+            connection = connection.serve_on_a_thread().await?;
+        }
+    }
+
+    /// Interrupts the call if its process has gone.
+    async fn serve_on_a_thread(mut self) -> io::Result<Self> {
+        let (socket, threads) = (self.channel.socket().as_raw_fd(), self.proxy.threads.clone());
+        let (interrupt, (sender, mut served)) = (Interrupt::default(), oneshot::channel());
+        let guard = interrupt.clone();
+        threads.run(move || _ = sender.send((guard.guard(|| self.serve_requests()), self)));
+        loop {
+            if let Ok(served) = timeout(HANG_UP_POLL_INTERVAL, &mut served).await {
+                let (outcome, connection) = served.map_err(io::Error::other)?;
+                return outcome.map(|()| connection);
+            }
+            // SAFETY: the socket stays open until the connection has come back through `served`.
+            let socket = unsafe { BorrowedFd::borrow_raw(socket) };
+            if poll(&mut [PollFd::new(&socket, PollFlags::HUP)], Some(&Timespec::default())) == Ok(1) {
+                interrupt.raise();
+            }
         }
     }
 
@@ -87,8 +110,8 @@ impl Connection {
         socket.readable().await.map(drop)
     }
 
-    fn serve_requests(mut self) -> io::Result<Self> {
-        for _ in 0..MAX_REQUESTS_IN_A_ROW {
+    fn serve_requests(&mut self) -> io::Result<()> {
+        loop {
             let reply = match self.channel.receive() {
                 Ok(request) => self.answer(request).unwrap_or_else(Reply::from),
                 Err(error) if error.kind() == io::ErrorKind::Unsupported => {
@@ -100,10 +123,9 @@ impl Connection {
             let descriptor = self.unsent.take();
             self.channel.send(&reply, descriptor.as_ref().map(AsFd::as_fd))?;
             if !self.channel.is_readable_within(LINGER) {
-                break;
+                return Ok(());
             }
         }
-        Ok(self)
     }
 
     fn answer(&mut self, request: Request) -> Result<Reply> {
@@ -120,6 +142,10 @@ impl Connection {
             Request::Read { file, offset, length } => {
                 let handle = self.open(client, file).map_err(Error::for_open_file)?;
                 self.read(client, handle, offset, length as usize)?
+            }
+            Request::ForgetWindow => {
+                self.window = None;
+                Reply::Done
             }
             Request::Release(file) => {
                 let open = self.proxy.files.lock().remove(&file);

@@ -74,7 +74,7 @@ impl Listener {
     pub fn accept(&self) -> Option<(Caller, Remount)> {
         for _ in 0..MAX_WAITING_CALLERS {
             let caller = Caller(Channel(net::accept_with(&self.socket, SocketFlags::CLOEXEC).ok()?));
-            let user = peer_of(&caller.0).ok()?.uid;
+            let user = catena_wire::unix_peer(&caller.0).ok()?.uid;
             if user != 0 && user != geteuid().as_raw() {
                 caller.answer(&Err(anyhow!("only root and the mount's owner may remount it")));
             } else if is_readable(&caller.0, REQUEST_TIMEOUT)
@@ -229,7 +229,11 @@ impl RunningMount {
     /// Returns the listening process. Fails if that is not the mount's owner's.
     fn connect_to_owner(&self, socket: &OwnedFd, name: &str) -> rustix::io::Result<libc::pid_t> {
         net::connect(socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
-        peer_of(socket).ok().filter(|peer| peer.uid == self.owner).map(|peer| peer.pid).ok_or(Errno::PERM)
+        catena_wire::unix_peer(socket)
+            .ok()
+            .filter(|peer| peer.uid == self.owner)
+            .map(|peer| peer.pid)
+            .ok_or(Errno::PERM)
     }
 
     /// The keys that the mount's owner has made for this mount, in processes with this `evidence`, each with its socket's
@@ -309,20 +313,6 @@ fn is_fuse_device(link: &Path) -> bool {
 
 fn name_prefix(DeviceNumber(major, minor): DeviceNumber) -> String {
     format!("catena-mount/{major}:{minor}/")
-}
-
-/// Rustix cannot return the credentials of a peer outside this PID namespace, whose process ID is zero.
-fn peer_of(socket: impl AsFd) -> std::io::Result<libc::ucred> {
-    let (mut peer, socket) =
-        (libc::ucred { pid: 0, uid: u32::MAX, gid: u32::MAX }, socket.as_fd().as_raw_fd());
-    let mut length = size_of_val(&peer) as libc::socklen_t;
-    // SAFETY: the kernel writes at most `length` bytes to `peer`.
-    match unsafe {
-        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &raw mut length)
-    } {
-        0 => Ok(peer),
-        _ => Err(std::io::Error::last_os_error()),
-    }
 }
 
 fn new_socket(flags: SocketFlags) -> rustix::io::Result<OwnedFd> {
