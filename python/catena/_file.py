@@ -4,6 +4,9 @@ The client under them reads ahead and writes behind, under leases.
 
 A finaliser may write when the interpreter has emptied `os`, `sys` and even `builtins`. So writing, seeking
 and syncing use only names that this module has imported for itself.
+
+A signal handler can run at any Python call, and its exception replaces the one that is on its way. So `fsync`
+and `close` make no call once they have an error to report.
 """
 
 from __future__ import annotations
@@ -15,7 +18,7 @@ import gc
 import io
 import os
 import sys
-from builtins import hasattr, isinstance, memoryview  # noqa: UP029
+from builtins import ConnectionRefusedError, OSError, hasattr, isinstance, memoryview  # noqa: UP029
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from operator import index
@@ -56,6 +59,8 @@ MARGIN_BYTES = 4 << 10
 # The processes that have opened a file for writing: this one, or those that it was forked from.
 _writers: set[ModuleType] = set()
 
+_BUFFERS = (io.BufferedWriter, io.BufferedRandom)
+
 _FLAGS = {
     "r": O_RDONLY,
     "w": os.O_WRONLY | os.O_CREAT | os.O_TRUNC,
@@ -77,7 +82,8 @@ def as_buffer(memory: Memory) -> Any:
         return view if view.ndim else view.cast("B")
     if not memory.is_contiguous():
         raise ValueError("the tensor is not contiguous")
-    return memory.detach().reshape(-1).view(torch.uint8).numpy()
+    # A tensor of one element counts as contiguous whatever its stride.
+    return memory.detach().as_strided([memory.numel()], [1]).view(torch.uint8).numpy()
 
 
 def natural(number: int) -> int:
@@ -121,6 +127,37 @@ def _flags_of(mode: str) -> int:
     return _FLAGS[kind] & ~O_ACCMODE | os.O_RDWR if "+" in mode else _FLAGS[kind]
 
 
+def is_misuse(error: BaseException) -> bool:
+    """Whether a write was refused for its argument or for the file's mode, before it began."""
+    return isinstance(error, TypeError | ValueError | BufferError)
+
+
+def _is_wrapped(stream: object) -> bool:
+    """Whether a text file or a codec writes to the stream. A buffer keeps what it could not pass on."""
+    holders = gc.get_referrers(stream)
+    holders += gc.get_referrers(*(each for each in holders if type(each) is dict))
+    return any(
+        _is_wrapped(each) if issubclass(type(each), _BUFFERS) else each is not stream
+        for each in holders
+        if issubclass(type(each), io.IOBase)
+    )
+
+
+class _Lines:
+    """Unlike a generator, it goes on after an exception, and after the end of a file that then grows."""
+
+    def __init__(self, file: File) -> None:
+        self._file = file
+
+    def __iter__(self) -> _Lines:
+        return self
+
+    def __next__(self) -> bytes:
+        if line := self._file._next_line():
+            return line
+        raise StopIteration
+
+
 class _NativeWrite:
     """A method that runs no Python code, and so no signal handler, once the bytes have been written."""
 
@@ -141,7 +178,9 @@ class File(io.BufferedIOBase):
         self, client: Client, path: str, mode: str = "rb", *, sync: bool = False, permissions: int = 0o666
     ) -> None:
         self._handles: PerProcess[Handle] = PerProcess()
-        self._is_close_unfinished = False
+        self._owes_close = False
+        #: The failed writes whose bytes the program cannot write again, and takes for written.
+        self._gaps = 0
         self._client, self.name, self.mode = client, path, mode
         self._flags = _flags_of(mode) | (os.O_DSYNC if sync else 0)
         self._opener = native()
@@ -154,6 +193,7 @@ class File(io.BufferedIOBase):
         self._position = handle.stat().st_size if self._flags & O_APPEND else 0
         self._lines, self._lines_position = io.BytesIO(), 0
         self._has_changed = False
+        self._owes_close = not only_reads
 
     def pread(self, length: int, offset: int) -> bytes:
         """As `os.pread`."""
@@ -202,23 +242,23 @@ class File(io.BufferedIOBase):
     def close(self) -> None:
         """Makes every write durable, and reports any that failed. After Ctrl-C it can be called again."""
         super().close()
+        owes_close = self._owes_close and not self._opener.is_inherited()
         try:
             if (handle := self._handles.take()) is not None:
-                self._is_close_unfinished = self.writable()
-                # Only a proxy refuses, and one that has gone has closed its files.
-                with suppress(ConnectionRefusedError):
-                    handle.close()
-            elif self._is_close_unfinished and not self._opener.is_inherited():
+                handle.close()
+            elif owes_close:
                 # The handle went with the interrupted call.
-                handle = self._client._session().reopen(self.name, self._inode)
-                try:
-                    handle.sync(self._known_loss, False)
-                finally:
-                    handle.close()
-        except OSError:
-            self._is_close_unfinished = False
+                self._client._session().reopen(self.name, self._inode).sync(self, False, then_close=True)
+            if owes_close:
+                self._check_no_gap()
+        except ConnectionRefusedError:
+            # Only a proxy refuses, and one that has gone has closed its files.
+            pass
+        except OSError as error:
+            # A signal handler's error, such as a `TimeoutError`, names no file.
+            self._owes_close &= error.filename != self.name
             raise
-        self._is_close_unfinished = False
+        self._owes_close = False
 
     def read(self, size: int | None = -1) -> bytes:
         with self._handles.here().lock:
@@ -250,8 +290,7 @@ class File(io.BufferedIOBase):
         """Fetches many lines at a time, so it is the only call that can miss another host's overwrite."""
         with self._handles.here().lock:
             self._lines = io.BytesIO()
-        while line := self._next_line():
-            yield line
+        return _Lines(self)
 
     if TYPE_CHECKING:
 
@@ -299,14 +338,22 @@ class File(io.BufferedIOBase):
         handle = self._handle()
         # The proxy only reads, and knows nothing of this process's writes.
         direct = self._client._session().reopen(self.name, self._inode) if handle.is_proxied else handle
-        try:
-            direct.sync(self._known_loss, clears_loss)
-        except OSError:
-            self._known_loss = direct.known_loss()
-            raise
-        finally:
-            if direct is not handle:
-                direct.close()
+        direct.sync(self, clears_loss, then_close=direct is not handle)
+        self._check_no_gap()
+
+    def _excuse_gap(self, error: BaseException) -> None:
+        """For the native `write`, which has counted a gap.
+
+        A text file or a codec forgets the bytes that it passes on. The program knows that it has lost those
+        only if the error is the write's own, and not a signal handler's.
+        """
+        is_refusal = isinstance(error, OSError) and error.filename == self.name
+        if is_refusal or is_misuse(error) or not _is_wrapped(self):
+            self._gaps -= 1
+
+    def _check_no_gap(self) -> None:
+        if self._gaps:
+            raise OSError(errno.EIO, "a write did not finish, so the file may lack some bytes", self.name)
 
     def _read_at_most(self, length: int, offset: int) -> bytes:
         """The file may grow after its size is known, so a read that fills its buffer is repeated."""
@@ -391,7 +438,7 @@ def _flush_wrappers() -> None:
         return
     # `get_objects` leaves out what `gc.freeze` has set aside.
     gc.unfreeze()
-    buffers, texts = (io.BufferedWriter, io.BufferedRandom), io.TextIOWrapper
+    buffers, texts = _BUFFERS, io.TextIOWrapper
     # `isinstance` would ask each object for its class, which can run any code.
     for wrapper in [each for each in gc.get_objects() if issubclass(type(each), (texts, *buffers))]:
         # A wrapper raises an error if it is closed or detached, and a subclass may raise any.
@@ -404,5 +451,6 @@ def _flush_wrappers() -> None:
                     # Exit handlers that are older than this one have yet to run.
                     if isinstance(wrapper, texts):
                         wrapper.reconfigure(write_through=True)
+                    file._check_no_gap()
                 except OSError as error:
                     print(f"catena: writes that were never flushed are lost: {error}", file=sys.stderr)

@@ -10,10 +10,11 @@ import posixpath
 import shutil
 import stat
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from glob import escape, has_magic
+from operator import index
 from os import PathLike, stat_result
 from typing import Any
 
@@ -26,10 +27,12 @@ from fsspec.utils import other_paths, stringify_path
 
 from ._client import Client, Path, plain
 from ._file import MARGIN_BYTES, File
-from ._transaction import Compressed, Draft, Transaction, hidden_beside
+from ._transaction import Compressed, Draft, Transaction, hidden_beside, is_hidden
 
 _COPY_BYTES = 16 << 20
 _SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "cache_mib", "wait_seconds", "read_proxy")
+# The errors which say that a path leads to nothing that the caller may see.
+_ABSENT = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.EACCES, errno.ENAMETOOLONG)
 _TYPES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory", stat.S_IFLNK: "link"}
 
 
@@ -68,13 +71,32 @@ class CatenaFileSystem(AbstractFileSystem):
         return _describe(path, status)
 
     def ls(self, path: Path, detail: bool = False, **_: Any) -> list[Any]:
+        """It omits the files of transactions that have not been committed."""
         path = plain(path)
         if (info := self.info(path))["type"] != "directory":
             return [info if detail else path]
         if not detail:
-            return sorted(posixpath.join(path, name) for name in self.client.listdir(path))
-        entries = sorted(self.client.scan(path).items())
+            names = sorted(self.client.listdir(path))
+            return [posixpath.join(path, name) for name in names if not is_hidden(name)]
+        entries = sorted(entry for entry in self.client.scan(path).items() if not is_hidden(entry[0]))
         return [self._entry(posixpath.join(path, name), status) for name, status in entries]
+
+    def walk(
+        self,
+        path: Path,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: str | Callable[[OSError], object] = "omit",
+        **options: Any,
+    ) -> Iterator[Any]:
+        """fsspec's own omits a directory whatever the error, so `find` and `glob` would hide an outage."""
+
+        def omit_if_absent(error: OSError) -> None:
+            if error.errno not in _ABSENT:
+                raise error
+
+        handler = on_error if on_error == "raise" or callable(on_error) else omit_if_absent
+        yield from super().walk(path, maxdepth, topdown, handler, **options)
 
     def _entry(self, path: str, status: stat_result) -> dict[str, Any]:
         """Only a link to a file is reported as its target, so that a directory walk cannot loop."""
@@ -108,7 +130,7 @@ class CatenaFileSystem(AbstractFileSystem):
         try:
             return self.client.stat(path, follow_symlinks=follow)
         except OSError as error:
-            if error.errno in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.EACCES, errno.ENAMETOOLONG):
+            if error.errno in _ABSENT:
                 return None
             raise
 
@@ -138,11 +160,15 @@ class CatenaFileSystem(AbstractFileSystem):
 
     def rm(self, path: Path | list[Path], recursive: bool = False, maxdepth: int | None = None) -> None:
         """Removes a link itself, and never what it leads to."""
-        if maxdepth is not None and maxdepth < 1:
-            raise ValueError("maxdepth must be at least 1")
-        depth = (-1 if maxdepth is None else maxdepth) if recursive else 0
-        for each in reversed(self.expand_path(path, maxdepth=maxdepth)):
-            self._remove(each, depth)
+        tops = sorted(self._match(path, maxdepth).items(), reverse=True)
+        if not tops:
+            raise FileNotFoundError(path)
+        for top, _ in tops:
+            # Such a directory could only be emptied. An empty path, as from an unset variable, is the root.
+            if posixpath.basename(top) in ("", ".", ".."):
+                raise OSError(errno.EINVAL, "cannot remove the root, `.` or `..`", top)
+        for top, depth in tops:
+            self._remove(top, (-1 if depth is None else depth) if recursive else 0)
 
     def _remove(self, path: str, depth: int, levels: int = 0, copied: stat_result | None = None) -> None:
         """`levels` is how far `path` lies below the top of the removal. It must still match `copied`."""
@@ -158,24 +184,37 @@ class CatenaFileSystem(AbstractFileSystem):
         recursive: bool = False,
         maxdepth: int | None = None,
         assume_literal: bool = False,
+        withdirs: bool = True,
         **_: Any,
     ) -> list[str]:
         """As fsspec's, except that a name which exists is never taken for a pattern."""
-        if maxdepth is not None and maxdepth < 1:
-            raise ValueError("maxdepth must be at least 1")
         found: set[str] = set()
-        for name in map(self._strip_protocol, [path] if isinstance(path, str | PathLike) else path):
-            if not assume_literal and (pattern := self._pattern(name)):
-                # The match has used up one level.
-                tops, depth = self.glob(pattern, maxdepth=maxdepth), maxdepth and maxdepth - 1
-            else:
-                tops, depth = [name] if not recursive or self.exists(name) else [], maxdepth
-            found.update(tops)
-            for top in tops if recursive and depth != 0 else ():
-                found.update(self.find(top, maxdepth=depth, withdirs=True))
+        for top, depth in self._match(path, maxdepth, assume_literal).items():
+            if not recursive or self.lexists(top) and (withdirs or not self.isdir(top)):
+                found.add(top)
+            if recursive and depth != 0:
+                found.update(self.find(top, maxdepth=depth, withdirs=withdirs))
         if not found:
             raise FileNotFoundError(path)
         return sorted(found)
+
+    def _match(
+        self, path: Path | Iterable[Path], maxdepth: int | None, assume_literal: bool = False
+    ) -> dict[str, int | None]:
+        """What the names and patterns stand for, each with the levels of `maxdepth` that remain below it."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
+        # A caller that omits the files which it cannot read must not omit all of them for an outage.
+        self.client._reading_session()
+        tops: dict[str, int | None] = {}
+        for typed in map(_as_text, [path] if isinstance(path, str | PathLike) else path):
+            if not assume_literal and (pattern := self._pattern(plain(typed))):
+                # A slash at the end selects directories. The match uses up one level.
+                matches = self.glob(pattern + "/" * typed.endswith("/"), maxdepth=maxdepth)
+                tops = dict.fromkeys(matches, maxdepth and maxdepth - 1) | tops
+            else:
+                tops[plain(typed)] = maxdepth
+        return tops
 
     def _pattern(self, path: str) -> str | None:
         """What to match, unless `path` is just a name. As much of it as exists stands for itself."""
@@ -194,7 +233,7 @@ class CatenaFileSystem(AbstractFileSystem):
         on_error: str | None = None,
         **options: Any,
     ) -> None:
-        sources, targets = self._pair(path1, path2, recursive, maxdepth, self.isdir)
+        sources, targets = self._pair(_as_text(path1), _as_text(path2), recursive, maxdepth, self.isdir)
         super().copy(sources, targets, recursive, maxdepth, on_error, **options)
 
     def get(
@@ -206,9 +245,13 @@ class CatenaFileSystem(AbstractFileSystem):
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
+        rpath, lpath = _as_text(rpath), _as_text(lpath)
         local = make_path_posix(lpath) if isinstance(lpath, str) else lpath
         sources, targets = self._pair(rpath, local, recursive, maxdepth, os.path.isdir)
         super().get(sources, lpath if targets is local else targets, recursive, callback, maxdepth, **options)
+
+    def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
+        super().put(_as_text(lpath), _as_text(rpath), *arguments, **options)
 
     def _pair(
         self, source: Any, target: Any, recursive: bool, maxdepth: int | None, isdir: Callable[[str], bool]
@@ -284,17 +327,25 @@ class CatenaFileSystem(AbstractFileSystem):
             if error.errno != errno.EXDEV:
                 raise
             # Only what was copied is removed, so a file that has appeared or changed meanwhile is not lost.
-            for path, copied in self._copy_tree(source, target):
-                # Meta compares again as it removes, unless it runs the previous release.
-                if _version(self.client.stat(path, follow_symlinks=False)) != _version(copied):
+            for path, copied, version in self._copy_tree(source, target):
+                # Meta compares the mode and the contents again as it removes.
+                status = self.client.stat(path, follow_symlinks=False)
+                if _contents(status) != _contents(copied) or self._version(path) != version:
                     raise OSError(errno.EBUSY, "it changed while it was being moved", path) from None
                 self._remove(path, depth=0, copied=copied)
 
-    def _copy_tree(self, source: str, target: str) -> list[tuple[str, stat_result]]:
+    def _version(self, path: str) -> tuple[object, ...]:
+        """What a move copies besides the mode and the contents."""
+        status = self.client.stat(path, follow_symlinks=False)
+        attributes = self.client._session().extended_attributes(path, status.st_ino)
+        return status.st_ino, status.st_uid, status.st_gid, sorted(attributes)
+
+    def _copy_tree(self, source: str, target: str) -> list[tuple[str, stat_result, object]]:
         """Returns what it has copied, as it was before, and each directory after its contents.
 
         A move is no part of a transaction, which could otherwise discard the only copy.
         """
+        version = self._version(source)
         status, copied = self.client.stat(source, follow_symlinks=False), []
         if stat.S_ISLNK(status.st_mode):
             self._replace_with_link(self.client.readlink(source), target)
@@ -308,7 +359,7 @@ class CatenaFileSystem(AbstractFileSystem):
             self.client._session().copy_attributes(target, inode, status)
         else:
             status = self._replace_with_copy(source, target)
-        return [*copied, (source, status)]
+        return [*copied, (source, status, version)]
 
     def _replace_with_link(self, destination: str, target: str) -> None:
         self.client.symlink(destination, hidden := hidden_beside(target))
@@ -350,21 +401,21 @@ class CatenaFileSystem(AbstractFileSystem):
     def chmod(self, path: Path, mode: int) -> None:
         self.client.chmod(path, mode)
 
-    def touch(self, path: Path, truncate: bool = True, **_: Any) -> None:
+    def touch(self, path: Path, truncate: bool = True, **options: Any) -> None:
         if truncate or not self.exists(path):
-            self.open(path, "wb" if truncate else "ab").close()
+            self.open(path, "wb" if truncate else "ab", **options).close()
         else:
             self.client.touch(path)
 
-    def pipe_file(self, path: Path, value: bytes, mode: str = "overwrite", **_: Any) -> None:
-        with self.open(path, "xb" if mode == "create" else "wb") as file:
+    def pipe_file(self, path: Path, value: bytes, mode: str = "overwrite", **options: Any) -> None:
+        with self.open(path, "wb", exclusive=_is_exclusive(mode), **options) as file:
             file.write(value)
 
     def put_file(
         self, lpath: Any, rpath: Any, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **extra: Any
     ) -> None:
         """fsspec only looks whether the name is free, and would overwrite a file that appears after that."""
-        if mode != "create":
+        if not (exclusive := _is_exclusive(mode)):
             self._refuse_same_file(rpath, lpath)
         elif self.exists(rpath):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), rpath)
@@ -374,7 +425,7 @@ class CatenaFileSystem(AbstractFileSystem):
             callback.set_size(size := source.seek(0, os.SEEK_END))
             source.seek(0)
             self.makedirs(self._parent(rpath), exist_ok=True)
-            with self.open(rpath, "wb", exclusive=mode == "create", **extra) as target:
+            with self.open(rpath, "wb", exclusive=exclusive, **extra) as target:
                 # fsspec's loop never ends if the source has become shorter.
                 while source.tell() < size and (data := source.read(self.blocksize)):
                     target.write(data)
@@ -402,9 +453,12 @@ class CatenaFileSystem(AbstractFileSystem):
         if min(times) <= status.st_ctime_ns <= max(times):
             raise shutil.SameFileError(f"{remote} and {local} are the same file")
 
-    def cat_file(self, path: Path, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
+    def cat_file(self, path: Path, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
+        if get_compression(plain(path), options.get("compression")) is not None:
+            with self.open(path, **options) as decompressed:
+                return bytes(decompressed.read()[start:end])
         with self.client.open(path) as file:
-            return _read_slice(file, start, end)
+            return _read_slice(file, _as_int(start), _as_int(end))
 
     def cat_ranges(
         self,
@@ -413,16 +467,18 @@ class CatenaFileSystem(AbstractFileSystem):
         ends: list[int | None] | int | None,
         max_gap: int | None = None,
         on_error: str = "return",
-        **_: Any,
+        **options: Any,
     ) -> list[Any]:
         """One parallel batch. Should that fail, each range is tried alone, to find which are to blame."""
         if not isinstance(paths, list):
             raise TypeError("paths must be a list")
         starts, ends = (each if isinstance(each, list) else [each] * len(paths) for each in (starts, ends))
+        if options.get("compression") is not None:
+            return list(super().cat_ranges(paths, starts, ends, on_error=on_error, **options))
         files: dict[Path, File] = {}
         try:
             files.update((path, self.client.open(path)) for path in set(paths))
-            wanted = zip(map(files.__getitem__, paths), starts, ends, strict=True)
+            wanted = zip(map(files.__getitem__, paths), map(_as_int, starts), map(_as_int, ends), strict=True)
             return self._read_slices(list(wanted))
         except OSError:
             if on_error != "return":
@@ -536,10 +592,25 @@ def _describe(path: str, status: stat_result, is_link: bool = False) -> dict[str
     }
 
 
-def _version(status: stat_result) -> tuple[int, ...]:
+def _contents(status: stat_result) -> tuple[int, ...]:
     """A directory's size and time change as the move empties it."""
-    is_directory = stat.S_ISDIR(status.st_mode)
-    return (status.st_ino,) if is_directory else (status.st_ino, status.st_size, status.st_mtime_ns)
+    return () if stat.S_ISDIR(status.st_mode) else (status.st_size, status.st_mtime_ns)
+
+
+def _as_text(path: Any) -> Any:
+    """Leaves a list or an open file as it is."""
+    return os.fspath(path) if isinstance(path, PathLike) else path
+
+
+def _as_int(offset: int | None) -> int | None:
+    """Sums of numpy's integers can overflow."""
+    return None if offset is None else index(offset)
+
+
+def _is_exclusive(mode: str) -> bool:
+    if mode not in ("create", "overwrite"):
+        raise ValueError(f"the mode must be create or overwrite, and not {mode!r}")
+    return mode == "create"
 
 
 def _inside(directory: Path, source: Path) -> str:

@@ -15,9 +15,11 @@ import os
 import sys
 import tempfile
 import threading
+from _thread import RLock
 from collections.abc import Callable
+from sys import is_finalizing
 from types import ModuleType
-from typing import IO, Generic, NoReturn, TypeVar
+from typing import IO, Generic, NoReturn, Self, TypeVar
 
 from . import _native
 
@@ -80,7 +82,13 @@ class Slot(Generic[T]):
 
     def __init__(self) -> None:
         self.value: T | None = None
-        self.lock = threading.RLock()
+        self.lock = RLock()
+
+    def usable(self) -> Self:
+        """At exit the interpreter freezes its daemon threads, which may hold the lock."""
+        if is_finalizing():
+            self.lock = RLock()
+        return self
 
     def fill(self, make: Callable[[], T]) -> T:
         value = self.value
@@ -100,13 +108,13 @@ class PerProcess(Generic[T]):
 
     def here(self) -> Slot[T]:
         process = native()
-        return self._slots.get(process) or self._slots.setdefault(process, Slot())
+        return (self._slots.get(process) or self._slots.setdefault(process, Slot())).usable()
 
     def take(self) -> T | None:
         """Empties this process's slot. A child that only tidies up does not load the library for it."""
         for process, slot in list(self._slots.items()):
             if not process.is_inherited():
-                with slot.lock:
+                with slot.usable().lock:
                     value, slot.value = slot.value, None
                     return value
         return None

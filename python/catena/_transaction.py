@@ -10,6 +10,7 @@ import errno
 import io
 import os
 import posixpath
+import re
 import secrets
 from contextlib import suppress
 from typing import Any
@@ -17,8 +18,10 @@ from typing import Any
 import fsspec.transaction
 
 from ._client import Client
-from ._file import File
+from ._file import File, is_misuse
 from ._process import PerProcess
+
+_HIDDEN = re.compile(r"\.draft-[0-9a-f]{16}")
 
 
 class Compressed(io.BufferedIOBase):
@@ -28,7 +31,12 @@ class Compressed(io.BufferedIOBase):
         self._file, self._codec, self.name = file, codec, file.name
 
     def write(self, data: Any) -> Any:
-        return self._codec.write(data)
+        try:
+            return self._codec.write(data)
+        except KeyboardInterrupt:
+            # The codec may have dropped bytes that it had taken earlier.
+            self._file._gaps += 1
+            raise
 
     def flush(self) -> None:
         if not self._codec.closed:
@@ -37,7 +45,11 @@ class Compressed(io.BufferedIOBase):
     def finish(self) -> None:
         """Writes the end of the stream. Later writes fail."""
         if not self._codec.closed:
-            self._codec.close()
+            try:
+                self._codec.close()
+            except BaseException:
+                self._file._gaps += 1
+                raise
 
     def close(self) -> None:
         try:
@@ -67,6 +79,10 @@ def hidden_beside(path: str) -> str:
     return posixpath.join(posixpath.dirname(path), f".draft-{secrets.token_hex(8)}")
 
 
+def is_hidden(name: str) -> bool:
+    return _HIDDEN.fullmatch(name) is not None
+
+
 class Draft(File):
     """A file of a transaction. It is written under a hidden name, and renamed at the commit."""
 
@@ -87,7 +103,11 @@ class Draft(File):
             self._failure = failure
             raise
 
-    def commit(self) -> None:
+    def _excuse_gap(self, error: BaseException) -> None:
+        """A commit is automatic, so it must fail even if the program has caught the error."""
+        self._gaps -= is_misuse(error)
+
+    def finish(self) -> None:
         """A draft that is open stays open, for the sake of buffers that the program has put around it."""
         if not self.closed:
             for wrapper in self.wrappers:
@@ -98,6 +118,9 @@ class Draft(File):
             self.fsync()
         if self._failure is not None:
             raise OSError(errno.EIO, "it was not written in full", self._target) from self._failure
+
+    def commit(self) -> None:
+        self.finish()
         self._client.rename(self.name, self._target, replace=self._replaces)
         self.wrappers = []
 
@@ -146,9 +169,12 @@ class Transaction(fsspec.transaction.Transaction):
             if self.fs is not None:
                 self.fs._intrans, self.fs._transaction, self.fs = False, None, None
         try:
-            while commit and self.files:
-                if self.files[0]._opener.is_inherited():
+            # No name changes unless every draft is whole.
+            for draft in list(self.files) if commit else ():
+                if draft._opener.is_inherited():
                     raise RuntimeError("the transaction belongs to the parent of this process")
+                draft.finish()
+            while commit and self.files:
                 self.files[0].commit()
                 self.files.popleft()
         finally:

@@ -133,8 +133,11 @@ pub fn read<'py>(
     let fill = |part: &mut Part<'_>| {
         part.file.read(part.offset, part.into, is_large).map(|filled| part.filled = filled)
     };
-    detached(python, |interrupt| in_parallel(&mut parts, threads, interrupt, fill))?
-        .map_err(|(index, error)| os_error(&error, &parts[index].file.path))?;
+    detached(python, |interrupt| {
+        in_parallel(&mut parts, threads, interrupt, fill)?;
+        confirm_ends(&mut parts, fill)
+    })?
+    .map_err(|(index, error)| os_error(&error, &parts[index].file.path))?;
     let filled = add_up(&parts, requests.len());
     for (request, copy, into) in copies {
         let length = filled[request];
@@ -162,6 +165,21 @@ fn cut<'a>(mut rest: Part<'a>, parts: &mut Vec<Part<'a>>) {
         rest.offset = rest.offset.saturating_add(length as u64);
     }
     parts.push(rest);
+}
+
+/// An empty part shows only that the file ended somewhere before it. If the part before it is full, the file may have grown
+/// in between, so the empty part is read again.
+fn confirm_ends<'a>(
+    parts: &mut [Part<'a>],
+    fill: impl Fn(&mut Part<'a>) -> Result<()>,
+) -> Result<(), (usize, Error)> {
+    for index in 1..parts.len() {
+        let [before, part] = &mut parts[index - 1..=index] else { unreachable!() };
+        if part.request == before.request && before.filled == before.into.len() && part.filled == 0 {
+            fill(part).map_err(|error| (index, error))?;
+        }
+    }
+    Ok(())
 }
 
 /// A range ends with its first short part, even if the file has grown in time for a later one.

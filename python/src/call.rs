@@ -13,9 +13,9 @@ use pyo3::exceptions::{PyOSError, PyRuntimeError};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 
-use crate::process;
+use crate::{process, sigterm};
 
-type Handler = extern "C" fn(c_int);
+pub type Handler = extern "C" fn(c_int);
 
 /// The main thread's. Once raised it is replaced, and never freed: a handler may still be looking at it.
 static ON_CTRL_C: AtomicPtr<Interrupt> = AtomicPtr::new(ptr::null_mut());
@@ -43,10 +43,15 @@ pub fn detached<T: Send, E: Send>(
     }
     let listener = CtrlC::listen(python)?;
     let interrupt = listener.as_ref().map(|listener| listener.interrupt.clone()).unwrap_or_default();
-    let outcome =
-        python.detach(|| interrupt.guard(|| work(&interrupt)).inspect_err(|_| process::halt_if_leaving()));
+    let outcome = python.detach(|| {
+        sigterm::await_outcome();
+        let outcome = interrupt.guard(|| work(&interrupt)).inspect_err(|_| process::halt_if_leaving());
+        sigterm::await_outcome();
+        outcome
+    });
     drop(listener);
-    if outcome.is_err() {
+    // Any other error may be the only report of a loss, so no handler's exception may take its place.
+    if outcome.is_err() && interrupt.is_raised() {
         python.check_signals()?;
     }
     Ok(outcome)
@@ -71,7 +76,11 @@ impl CtrlC {
         if !IS_MAIN.with(bool::clone) || !raises_keyboard_interrupt(python)? {
             return Ok(None);
         }
-        let displaced = action_of(libc::SIGINT);
+        let mut displaced = action_of(libc::SIGINT);
+        // Another thread's `system(3)` puts back whichever handler it found.
+        if displaced.sa_sigaction == handler_address(on_interrupt) {
+            displaced.sa_sigaction = PYTHON_HANDLER.load(Ordering::Acquire);
+        }
         if [libc::SIG_DFL, libc::SIG_IGN].contains(&displaced.sa_sigaction)
             || displaced.sa_flags & libc::SA_SIGINFO != 0
         {

@@ -10,10 +10,10 @@ use pyo3::prelude::*;
 
 use crate::backend::Backend;
 use crate::batch::Memory;
-use crate::call::{call, os_error};
+use crate::call::{call, detached, os_error};
 use crate::identity::{Identity, WRITE};
 use crate::paths::clear_privileges;
-use crate::process::claim_sigterm;
+use crate::sigterm;
 use crate::status::Status;
 
 #[pyclass(frozen, module = "catena._native")]
@@ -71,17 +71,14 @@ impl Handle {
         call(python, &self.path, || self.backend.reader().getattr(self.inode)).map(Status)
     }
 
-    /// `known_loss` is the Python file's, which may have been opened before this handle.
-    fn sync(&self, python: Python<'_>, known_loss: u64, clears_loss: bool) -> PyResult<()> {
-        call(python, &self.path, || {
-            let client = self.backend.client()?;
-            client.set_known_loss(self.handle, Serial(known_loss))?;
-            let check_may_write = || {
-                let (user, file) = (Identity::current()?, client.getattr(self.inode)?);
-                user.check(&file, WRITE).or_else(|_| user.check_owns(&file))
-            };
-            client.fsync_as(self.handle, || clears_loss && check_may_write().is_ok())
-        })
+    /// Goes by the `_known_loss` of the Python `file`, which may have been opened before this handle, and updates it.
+    ///
+    /// No Python code may follow a failure, or a signal handler could raise in its place. So a handle that was opened only
+    /// for this call is closed here.
+    fn sync(&self, file: &Bound<'_, PyAny>, clears_loss: bool, then_close: bool) -> PyResult<()> {
+        let outcome = self.sync_and_report(file, clears_loss);
+        let closed = if then_close { self.close(file.py()) } else { Ok(()) };
+        outcome.and(closed)
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
@@ -109,8 +106,37 @@ impl Handle {
         }
     }
 
+    /// A loss is cleared only after the handlers of the signals that came during the wait have run, since one may raise.
+    fn sync_and_report(&self, file: &Bound<'_, PyAny>, clears_loss: bool) -> PyResult<()> {
+        let python = file.py();
+        let known_loss = Serial(file.getattr(intern!(python, "_known_loss"))?.extract()?);
+        let Err(error) = detached(python, |_| {
+            let client = self.backend.client()?;
+            client.set_known_loss(self.handle, known_loss)?;
+            client.fsync_and_keep_loss(self.handle)
+        })?
+        else {
+            return Ok(());
+        };
+        python.check_signals()?;
+        call(python, &self.path, || {
+            let client = self.backend.client()?;
+            let check_may_write = || {
+                let (user, file) = (Identity::current()?, client.getattr(self.inode)?);
+                user.check(&file, WRITE).or_else(|_| user.check_owns(&file))
+            };
+            // It fails again. If Ctrl-C ends it first, the next sync reports the loss too.
+            let _ = client.fsync_as(self.handle, || clears_loss && check_may_write().is_ok());
+            Ok(())
+        })?;
+        if let Ok(known_loss) = self.known_loss() {
+            file.setattr(intern!(python, "_known_loss"), known_loss)?;
+        }
+        Err(os_error(&error, &self.path))
+    }
+
     fn change<T: Send>(&self, python: Python<'_>, change: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
-        claim_sigterm();
+        sigterm::claim();
         call(python, &self.path, || {
             clear_privileges(self.backend.client()?, self.inode)?;
             change()
@@ -139,9 +165,17 @@ pub fn write(file: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<usize
         file.setattr(position, offset + length as u64)?;
         Ok(length)
     };
-    let lock = file.call_method0(intern!(python, "_lock"))?;
-    lock.call_method0(intern!(python, "acquire"))?;
-    let outcome = write_locked();
-    lock.call_method0(intern!(python, "release"))?;
+    let outcome = file.call_method0(intern!(python, "_lock")).and_then(|lock| {
+        lock.call_method0(intern!(python, "acquire"))?;
+        let outcome = write_locked();
+        lock.call_method0(intern!(python, "release"))?;
+        outcome
+    });
+    if let Err(error) = &outcome {
+        // It is counted first, because a further signal can end the Python code that finds it harmless.
+        let gaps = intern!(python, "_gaps");
+        file.setattr(gaps, file.getattr(gaps)?.add(1)?)?;
+        file.call_method1(intern!(python, "_excuse_gap"), (error.value(python),))?;
+    }
     outcome
 }

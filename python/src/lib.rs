@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Each call runs on the caller's thread, without the interpreter's lock. `paths` and `identity` do what the
-//! kernel does for a mount. `process` deals with fork, exit and SIGTERM.
+//! kernel does for a mount. `process` deals with fork and exit, and `sigterm` with that signal.
 
 mod backend;
 mod batch;
@@ -17,6 +17,7 @@ mod mappings;
 mod paths;
 mod process;
 mod session;
+mod sigterm;
 mod status;
 
 #[pyo3::pymodule]

@@ -323,19 +323,25 @@ pub fn clear_privileges(client: &Client, inode: InodeId) -> Result<()> {
     Ok(())
 }
 
+/// Each name with its value.
+pub fn extended_attributes(client: &Client, inode: InodeId) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    let with_value = |name: Vec<u8>| match client.getxattr(inode, &name) {
+        Err(error) if error.errno() == libc::ENODATA => None,
+        value => Some(value.map(|value| (name, value))),
+    };
+    client.listxattr(inode)?.into_iter().filter_map(with_value).collect()
+}
+
 /// Ends the copy that a move between volumes makes. It takes an inode, because whoever may write in the copy's
 /// directory could put another file under its name, and so become that file's owner.
 pub fn copy_attributes(client: &Client, original: &Original, copy: InodeId) -> Result<()> {
     let (identity, made, source) = (Identity::current()?, client.getattr(copy)?, InodeId(original.st_ino));
     let uid = if identity.may_give_away() { original.st_uid } else { made.uid };
     let gid = identity.check_may_give_group(&made, original.st_gid).map_or(made.gid, |()| original.st_gid);
-    for name in client.listxattr(source)? {
+    for (name, value) in extended_attributes(client, source)? {
         // As in a restore from a snapshot, the others stay only with the owner.
         if uid == original.st_uid || name.starts_with(b"user.") {
-            match client.getxattr(source, &name) {
-                Err(error) if error.errno() == libc::ENODATA => {}
-                value => client.setxattr(copy, &name, &value?, XattrMode::Any)?,
-            }
+            client.setxattr(copy, &name, &value, XattrMode::Any)?;
         }
     }
     // As with `chown`, a file that changes hands loses its set-ID bits.

@@ -1,35 +1,39 @@
-//! Fork, exit and SIGTERM.
+//! Fork and exit.
 //!
 //! Each copy of this library serves one process. In a forked child the inherited copy is dead: its threads
 //! are gone, and any of its locks may be held for ever. Nothing of it is called or dropped there, and
 //! `catena/_process.py` loads a fresh copy in its place.
 //!
-//! However the process ends, short of SIGKILL or a crash, its clients first hand back their leases.
+//! However the process ends, short of SIGKILL or a crash, its clients first save their writes and hand back their
+//! leases. [`crate::sigterm`] does the same for that signal.
 
-use std::ffi::c_int;
 use std::io::Write;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, Once, OnceLock, mpsc};
-use std::thread::{self, Thread};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, Once, mpsc};
+use std::thread;
 use std::time::Duration;
 
 use catena_client::{Client, Result};
+use catena_wire::ThreadPool;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
-use crate::call::{action_of, handler_address};
+use crate::sigterm;
 
-/// How long an abrupt exit may be delayed to close the clients.
-const ABRUPT_LIMIT: Duration = Duration::from_secs(2);
+/// An abrupt exit gives up once the cluster has saved nothing for this long, which is longer than a failover.
+pub const MAX_ABRUPT_STALL: Duration = Duration::from_secs(10);
+/// What saving one file can need at once: a thread each to close, to commit, to send and to append.
+const RESERVED_THREADS: usize = 4;
 
-static OWNER: AtomicU32 = AtomicU32::new(0);
 static INHERITED: AtomicBool = AtomicBool::new(false);
 static LEAVING: AtomicBool = AtomicBool::new(false);
-static TERMINATED: AtomicBool = AtomicBool::new(false);
-static TERMINATOR: OnceLock<Thread> = OnceLock::new();
 static CONNECTED: Mutex<Vec<Arc<Connection>>> = Mutex::new(Vec::new());
+static CLOSERS: LazyLock<Arc<ThreadPool>> = LazyLock::new(|| ThreadPool::new("closing", usize::MAX));
+
+/// A way to make a connection's writes durable.
+type Save = fn(&Arc<Connection>) -> Result<()>;
 
 struct Connection {
     client: Client,
@@ -50,9 +54,9 @@ impl Connection {
     }
 
     /// Drops `token` when it has ended.
-    fn close_in_background(self: Arc<Self>, token: impl Send + 'static) {
-        let _ = thread::Builder::new().name("closing".into()).spawn(move || {
-            if let Err(error) = self.close() {
+    fn save_in_background(self: Arc<Self>, save: Save, token: impl Send + 'static) {
+        CLOSERS.run(move || {
+            if let Err(error) = save(&self) {
                 let _ =
                     writeln!(std::io::stderr(), "catena: writes that were never synced are lost: {error}");
             }
@@ -95,7 +99,7 @@ impl Drop for LocalClient {
     fn drop(&mut self) {
         if !is_inherited() {
             // SAFETY: it is not used again.
-            unsafe { ManuallyDrop::take(&mut self.0) }.close_in_background(());
+            unsafe { ManuallyDrop::take(&mut self.0) }.save_in_background(Connection::close, ());
         }
     }
 }
@@ -109,7 +113,7 @@ pub fn is_inherited() -> bool {
 /// For `os._exit`, which runs no handlers.
 #[pyfunction]
 pub fn leave(python: Python<'_>) {
-    python.detach(|| close_all(ABRUPT_LIMIT));
+    python.detach(|| close_to_exit(MAX_ABRUPT_STALL));
 }
 
 /// A call that fails while the clients are being closed under it has nothing true to report.
@@ -120,7 +124,6 @@ pub fn halt_if_leaving() {
 }
 
 pub fn watch_for_fork() {
-    OWNER.store(std::process::id(), Ordering::Relaxed);
     // SAFETY: the library is never unloaded.
     unsafe { libc::pthread_atfork(None, None, Some(after_fork)) };
 }
@@ -136,83 +139,53 @@ extern "C" fn after_fork() {
     INHERITED.store(true, Ordering::Relaxed);
     // SAFETY: the flag keeps every owner of a socket from being used or dropped.
     unsafe { catena_wire::close_inherited_sockets() };
-    if action_of(libc::SIGTERM).sa_sigaction == handler_address(on_terminate) {
-        // SAFETY: it was the default before we changed it.
-        unsafe { libc::signal(libc::SIGTERM, libc::SIG_DFL) };
-    }
+    sigterm::release();
 }
 
 fn watch_for_the_end() {
     // Later than Python's own `atexit`: after every finaliser, which may yet flush a file.
     // SAFETY: the library is never unloaded.
     unsafe { libc::atexit(at_exit) };
-    // SIGTERM does not kill a container's first process.
-    if std::process::id() != 1
-        && let Ok(terminator) = thread::Builder::new().name("terminator".into()).spawn(await_termination)
-    {
-        TERMINATOR.get_or_init(|| terminator.thread().clone());
-        claim_sigterm();
-    }
-}
-
-/// Takes SIGTERM if it would kill outright. Call it before each write: a program that removes a handler of its own puts
-/// back the default, since Python does not know of ours.
-pub fn claim_sigterm() {
-    if TERMINATOR.get().is_some()
-        && !is_inherited()
-        && !LEAVING.load(Ordering::Acquire)
-        && action_of(libc::SIGTERM).sa_sigaction == libc::SIG_DFL
-    {
-        // SAFETY: the handler only sets a flag and wakes a thread, which takes no lock.
-        unsafe { libc::signal(libc::SIGTERM, handler_address(on_terminate)) };
-    }
+    ThreadPool::reserve_threads(RESERVED_THREADS);
+    sigterm::watch();
 }
 
 extern "C" fn at_exit() {
     if !is_inherited() {
-        close_all(Duration::MAX);
+        close_to_exit(Duration::MAX);
     }
 }
 
-extern "C" fn on_terminate(_: c_int) {
-    // A child can be signalled before `after_fork` has run.
-    match TERMINATOR.get().filter(|_| OWNER.load(Ordering::Relaxed) == std::process::id()) {
-        Some(terminator) => {
-            TERMINATED.store(true, Ordering::Release);
-            terminator.unpark();
-        }
-        None => terminate(),
-    }
+/// A program that SIGTERM is ending must not exit first, with a status of success.
+fn close_to_exit(max_stall: Duration) {
+    sigterm::await_outcome();
+    close_all(max_stall);
 }
 
-fn await_termination() {
-    while !TERMINATED.load(Ordering::Acquire) {
-        thread::park();
-    }
-    close_all(ABRUPT_LIMIT);
-    terminate();
+pub fn close_all(max_stall: Duration) {
+    LEAVING.store(true, Ordering::Release);
+    save_all(Connection::close, max_stall);
 }
 
-fn terminate() {
-    // SAFETY: both calls take numbers, and are allowed in a signal handler.
-    unsafe {
-        libc::signal(libc::SIGTERM, libc::SIG_DFL);
-        libc::kill(libc::getpid(), libc::SIGTERM);
-    }
+/// For a process that may or may not be about to end.
+pub fn hand_all_files_back(max_stall: Duration) {
+    save_all(|connection| connection.client.hand_files_back(), max_stall);
 }
 
 /// On threads of their own: this one may have to stop waiting, and at exit has lost its thread-local state.
-fn close_all(limit: Duration) {
-    LEAVING.store(true, Ordering::Release);
-    let (running, all_done) = mpsc::sync_channel::<()>(0);
-    for connection in CONNECTED.lock().clone() {
-        connection.close_in_background(running.clone());
-    }
+fn save_all(save: Save, max_stall: Duration) {
+    let (connections, (running, all_done)) = (CONNECTED.lock().clone(), mpsc::sync_channel::<()>(0));
+    connections.iter().for_each(|it| it.clone().save_in_background(save, running.clone()));
     drop(running);
-    if all_done.recv_timeout(limit) == Err(mpsc::RecvTimeoutError::Timeout) {
-        let _ = writeln!(
-            std::io::stderr(),
-            "catena: writes that were never synced may be lost: the cluster did not answer in {limit:?}"
-        );
+    let progress = || Vec::from_iter(connections.iter().map(|it| it.client.flush_progress()));
+    let mut latest = progress();
+    while all_done.recv_timeout(max_stall) == Err(mpsc::RecvTimeoutError::Timeout) {
+        if std::mem::replace(&mut latest, progress()) == latest {
+            let _ = writeln!(
+                std::io::stderr(),
+                "catena: writes that were never synced may be lost: the cluster did not answer in {max_stall:?}"
+            );
+            return;
+        }
     }
 }

@@ -18,7 +18,7 @@ use crate::backend::Backend;
 use crate::batch::in_parallel;
 use crate::call::{call, detached, os_error};
 use crate::handle::Handle;
-use crate::paths::{Opening, Paths, copy_attributes};
+use crate::paths::{Opening, Paths, copy_attributes, extended_attributes};
 use crate::process::LocalClient;
 use crate::status::{self, Original, Status};
 
@@ -151,6 +151,16 @@ impl Session {
     /// Returns the new inode.
     fn mkdir(&self, python: Python<'_>, path: OsString, mode: u16) -> PyResult<u64> {
         self.by_path(python, &path, |paths, path| paths.mkdir(path, mode)).map(|inode| inode.0)
+    }
+
+    /// `path` is only for the error.
+    fn extended_attributes(
+        &self,
+        python: Python<'_>,
+        path: OsString,
+        inode: u64,
+    ) -> PyResult<Vec<(Vec<u8>, Vec<u8>)>> {
+        call(python, &path, || extended_attributes(self.0.client()?, InodeId(inode)))
     }
 
     /// For a copy that the caller has just made. `path` is only for the error.

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -163,6 +163,7 @@ pub(crate) struct Core {
     syncs: Arc<ThreadPool>,
     /// [`Client::shutdown`] has begun, and may already have flushed any file.
     pub is_stopping: AtomicBool,
+    flushed_files: AtomicUsize,
     /// This client, or its predecessor, has asked for a lock on some file.
     pub has_used_locks: AtomicBool,
     /// See [`Client::on_awaited_releases`].
@@ -267,6 +268,16 @@ impl Client {
         self.core.endpoint.credentials.clone()
     }
 
+    /// For a process that may be about to end: as [`Self::shutdown`], but the client keeps its locks and can go on.
+    pub fn hand_files_back(&self) -> Result<()> {
+        self.core.flush_all()?
+    }
+
+    /// Changes for as long as [`Self::shutdown`] or [`Self::hand_files_back`] is getting answers from the cluster.
+    pub fn flush_progress(&self) -> (usize, usize) {
+        (self.core.flushed_files.load(SeqCst), self.core.writes.write_behind_bytes())
+    }
+
     /// Makes every write durable and gives up every lease and lock. Fails if a write was dropped, now or earlier, and
     /// no sync has reported that. Later calls fail, and so does a write that is still running.
     ///
@@ -300,6 +311,7 @@ impl Core {
             syncs: ThreadPool::new("sync", SYNC_THREADS),
             recovery,
             is_stopping: AtomicBool::new(false),
+            flushed_files: AtomicUsize::new(0),
             has_used_locks: AtomicBool::new(false),
             await_releases: OnceLock::new(),
             raise_size: OnceLock::new(),
@@ -345,18 +357,27 @@ impl Core {
 
     /// The outer error is an interruption. The inner one says that writes are lost.
     fn flush_all(self: &Arc<Self>) -> Result<Result<()>> {
-        let mut outcome = Ok(());
-        for inode in self.inodes.watched() {
+        let loss = OnceLock::new();
+        self.for_each_written(|inode| {
             let mut state = inode.state.lock();
             let errors = state.errors.counts();
             inode.await_write_backs(&mut state)?;
-            self.await_appends(&inode, &mut state)?;
-            self.committing(&inode, &mut state, |core, inode, state| {
-                core.give_up_mode(inode, state, AfterCommit::Release).map(drop)
+            self.await_appends(inode, &mut state)?;
+            self.committing(inode, &mut state, |core, inode, state| {
+                let release = core.give_up_mode(inode, state, AfterCommit::Release)?;
+                // A client that stops gives all its leases back in one call.
+                if core.check_running().is_ok() {
+                    Guard::unlocked(state, || inode.session.release(&[release]));
+                }
+                Ok(())
             })?;
-            outcome = outcome.and(state.errors.check_writes_since(&errors));
-        }
-        Ok(outcome.and(self.check_no_error_to_report()))
+            if let Err(error) = state.errors.check_writes_since(&errors) {
+                loss.get_or_init(|| error);
+            }
+            self.flushed_files.fetch_add(1, SeqCst);
+            Ok(())
+        })?;
+        Ok(loss.into_inner().map_or_else(|| self.check_no_error_to_report(), Err))
     }
 
     pub fn check_no_error_to_report(&self) -> Result<()> {

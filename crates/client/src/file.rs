@@ -107,6 +107,12 @@ impl Client {
         self.sync_file(handle, true, self.core.handles.get(handle)?.options.write || may_write())
     }
 
+    /// As [`Client::fsync`], but the next sync reports the same loss.
+    pub fn fsync_and_keep_loss(&self, handle: Handle) -> Result<()> {
+        let known_loss = self.known_loss(handle)?;
+        self.sync_file(handle, true, false).and(self.set_known_loss(handle, known_loss))
+    }
+
     /// Call once the failure of the handle's sync has reached the program. Until then a successor reports the same loss,
     /// because it may have to serve that sync again.
     pub fn confirm_report(&self, handle: Handle) {

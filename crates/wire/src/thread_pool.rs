@@ -4,7 +4,7 @@
 //! within a memory budget or the recall of a lease that the client holds.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -15,6 +15,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const MAX_SPARE_THREADS: usize = 1024;
 
 type Job = Box<dyn FnOnce() + Send>;
+
+/// The [reserved threads](ThreadPool::reserve_threads) that are idle.
+static RESERVED: Mutex<Vec<mpsc::Sender<Arc<ThreadPool>>>> = Mutex::new(Vec::new());
 
 /// Runs blocking jobs on a limited number of threads. Jobs beyond the limit wait, and start in the order given.
 pub struct ThreadPool {
@@ -87,11 +90,33 @@ impl ThreadPool {
         let pool = self.clone();
         match std::thread::Builder::new().name(self.name.into()).spawn(move || pool.work()) {
             Ok(_) => state.threads += 1,
+            Err(_) if self.borrow_reserved_thread() => state.threads += 1,
             Err(_) if state.will_retry => {}
             Err(error) => {
                 tracing::debug!("cannot start a {} thread: {error}", self.name);
                 state.will_retry = true;
                 crate::runtime().spawn(self.clone().retry());
+            }
+        }
+    }
+
+    fn borrow_reserved_thread(self: &Arc<Self>) -> bool {
+        RESERVED.lock().pop().is_some_and(|thread| thread.send(self.clone()).is_ok())
+    }
+
+    /// Starts threads that any pool of this process uses while the system refuses to start more.
+    pub fn reserve_threads(count: usize) {
+        for _ in 0..count {
+            let (sender, pools) = mpsc::channel::<Arc<Self>>();
+            let own = sender.clone();
+            let serve = move || {
+                for pool in pools {
+                    pool.work();
+                    RESERVED.lock().push(own.clone());
+                }
+            };
+            if std::thread::Builder::new().name("reserved".into()).spawn(serve).is_ok() {
+                RESERVED.lock().push(sender);
             }
         }
     }

@@ -1,0 +1,36 @@
+"""The open bugs of the Python package. Its other tests are in python/tests."""
+
+import mmap
+import os
+from typing import Any
+
+from harness import HUNG, MIB, Lab, attempt, expect, known_issue, write_file
+
+
+@known_issue("move-between-volumes-drops-a-change-of-owner")
+def test_a_move_between_volumes_keeps_a_change_of_owner_that_comes_just_before_the_removal(lab: Lab) -> None:
+    lab.up("--volumes=2")
+    write_file(source := lab.path(0, "file"), b"contents")
+    system = lab.package().CatenaFileSystem()
+
+    def change_and_remove(*arguments: Any, remove: Any = system._remove, **options: Any) -> None:
+        os.chown(source, 1234, 1234)
+        remove(*arguments, **options)
+
+    system._remove = change_and_remove
+    attempt(system.mv, "/file", "/volume-1/file")
+    owner = os.stat(source if os.path.exists(source) else lab.path(0, "volume-1/file")).st_uid
+    expect(owner == 1234, f"the file belongs to {owner}")
+
+
+@known_issue("read-into-full-shared-memory-never-returns")
+def test_a_read_into_memory_that_cannot_be_filled_ends(lab: Lab) -> None:
+    def read() -> None:
+        os.ftruncate(memory := os.memfd_create("batch"), 4 * MIB)
+        batch = mmap.mmap(memory, 0)
+        os.ftruncate(memory, MIB)
+        lab.package().Client(read_proxy=False).open("/shard").pread_into(batch, 4 * MIB)
+
+    lab.up()
+    write_file(lab.path(0, "shard"), b"x" * 16 * MIB)
+    expect(attempt(read, seconds=15) is not HUNG, "the read has not returned")
