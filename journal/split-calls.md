@@ -21,7 +21,7 @@ Only the last was built. The others were rejected on paper.
 | The same, but end the read early | A short read looks like the end of the file. |
 | **Serve ahead from the first part** | Each request that may be a part costs a look at `/proc`. |
 
-Serving ahead needs no clean-up. An error reaches the call at its first part, a killed caller's record is whole, and `process_vm_readv` stops at the same bad address as the kernel.
+Serving ahead needs no clean-up. An error reaches the call at its first part, a record that has been written ahead outlives its caller, and `process_vm_readv` stops at the same bad address as the kernel.
 What passes from part to part is a few numbers, which fit in the recovery table. An append of over 16 MiB still owns the file, but only while one request is being served.
 
 The parts of an asynchronous call all arrive unanswered, and its arguments may be gone. So the first part waits until the caller has finished submitting, and takes the others from the queue.

@@ -12,11 +12,14 @@ The mount reads the call from `/proc`, or finds its other requests in the queue.
 | Call | Why |
 |---|---|
 | io_uring without `O_DIRECT`, on Linux 6.12 and earlier | A worker sends one part at a time, and makes no system call. Its ring entry may have been reused. An append that the entry shows to be split fails with `EMSGSIZE`. |
-| `sendfile` and `splice`, and the calls of 32-bit programs or of the kernel itself | `/proc` shows no read or write that fits the request. |
+| `sendfile` and `splice`, and the calls of the kernel itself | `/proc` shows no read or write that fits the request. |
 | An asynchronous read or overwrite, while the host has 1,536 such requests in flight | The kernel sends no further part until one has been answered (`fs/fuse/dev.c:125`). An append waits for room, and fails after 30 s. |
 | Before Linux 6.13, an asynchronous vector whose segments average under a page, unless it extends the file | Its parts look like short calls. Waiting for a next part would delay each short asynchronous call by up to 20 ms. |
 
 The mount receives each of these requests, and could delay or refuse those that may be parts. It does so only for the appends named above.
 
-**Test.** `test_a_split_append_through_a_ring_is_stored_whole_or_refused` in `testing/regressions/test_inspected_callers.py`, which `make test-kernels` runs.
-`test_a_32_bit_writer_that_waits_for_its_buffer_shows_no_part_of_a_chunk` in `test_split_calls.py` is expected to fail. The last two rows have no test.
+**Fix.** `fuse/compat.rs` translates the calls of 32-bit programs, which `/proc` shows with other numbers and layouts. If the registers could be such a call's, the instruction that made the call decides.
+
+**Test.** `test_a_32_bit_writer_that_waits_for_its_buffer_shows_no_part_of_a_chunk` in `testing/regressions/test_split_calls.py`, and
+`test_a_split_append_through_a_ring_is_stored_whole_or_refused` in `test_inspected_callers.py`, which `make test-kernels` runs.
+`test_an_asynchronous_vector_of_tiny_segments_gets_one_version` in `test_split_reads.py` is expected to fail.

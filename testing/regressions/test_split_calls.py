@@ -6,7 +6,6 @@ import mmap
 import os
 import resource
 import signal
-import struct
 import threading
 from collections.abc import Callable
 
@@ -23,15 +22,21 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     read_file,
     summary,
     wait_until,
     write_file,
 )
+from harness.transfers import (
+    MAP_32BIT,
+    MAP_FIXED,
+    READS_OF_32_BITS,
+    WRITES_OF_32_BITS,
+    require_32_bit_calls,
+    transfer_with_32_bits,
+)
 
-MAP_FIXED, MAP_32BIT = 0x10, 0x40
 SEGMENTS = 1024
 Write = Callable[[int, bytes, int], int]
 Read = Callable[[int, int, int], bytes]
@@ -181,28 +186,36 @@ def test_a_writer_that_waits_for_its_buffer_shows_no_part_of_a_chunk(lab: Lab, l
     expect(writing.result() == length and read_file(there) == b"n" * length, "the write is incomplete")
 
 
-@known_issue("unseen-calls-are-split")
-def test_a_32_bit_writer_that_waits_for_its_buffer_shows_no_part_of_a_chunk(lab: Lab) -> None:
-    def write(descriptor: int, address: int, length: int) -> int:
-        code = mmap.mmap(-1, mmap.PAGESIZE, mmap.MAP_PRIVATE, mmap.PROT_WRITE | mmap.PROT_EXEC)
-        # `mov` to eax, ebx, ecx and edx, which are the number and the arguments of `write`.
-        registers = {0: 4, 3: descriptor, 1: address, 2: length}
-        moves = b"".join(struct.pack("<BI", 0xB8 + number, value) for number, value in registers.items())
-        push_rbx, int_0x80, pop_and_return = b"\x53", b"\xcd\x80", b"\x5b\xc3"
-        code.write(push_rbx + moves + int_0x80 + pop_and_return)
-        return ctypes.CFUNCTYPE(ctypes.c_int)(address_of(code, 0).value)()
-
-    if os.uname().machine != "x86_64" or in_process(write, os.memfd_create("probe"), 0, 0).outcome() != 0:
-        pytest.skip("the kernel takes no 32-bit calls")
+@pytest.mark.parametrize("name", WRITES_OF_32_BITS)
+def test_a_32_bit_writer_that_waits_for_its_buffer_shows_no_part_of_a_chunk(lab: Lab, name: str) -> None:
+    require_32_bit_calls()
     up(lab, length := 3 * MIB, mounts=3)
     here, there, _ = lab.paths("file")
-    write_file(here, b"o" * length)
+    write_file(here, b"o" * length, offset := 5 << 30)
     writer, buffer = os.open(here, os.O_WRONLY), buffer_with_late_tail(lab, length, MAP_32BIT)
-    in_thread(write, writer, address_of(buffer, 0).value, length)
-    eventually(lambda: read_file(there, 0, 1) == b"n")
-    found = read_file(there)
+    writing = in_thread(transfer_with_32_bits, name, writer, buffer, offset)
+    eventually(lambda: read_file(there, offset, 1) == b"n", 2)
+    found = read_file(there, offset, length)
     lab.signal(signal.SIGCONT, "mount-2")
     expect_whole_chunks(found, length, 0)
+    expect(
+        writing.result() == length and read_file(there, offset, length) == b"n" * length,
+        "the write is incomplete",
+    )
+
+
+@pytest.mark.parametrize("name", READS_OF_32_BITS)
+def test_a_32_bit_reader_that_waits_for_its_buffer_gets_one_version(lab: Lab, name: str) -> None:
+    require_32_bit_calls()
+    up(lab, length := 3 * MIB, mounts=3)
+    here, there, _ = lab.paths("file")
+    write_file(here, b"o" * length, offset := 5 << 30)
+    reader, buffer = os.open(here, os.O_RDONLY), buffer_with_late_tail(lab, length, MAP_32BIT)
+    reading = in_process(lambda: buffer[: transfer_with_32_bits(name, reader, buffer, offset)])
+    wait_until(lambda: buffer[MIB] == ord("o"), "two parts have been read")
+    write_file(there, b"c" * length, offset)
+    lab.signal(signal.SIGCONT, "mount-2")
+    expect((found := reading.result()) == b"o" * length, f"the read gives {summary(found)}")
 
 
 @pytest.mark.parametrize("event", ["nothing", "crash"])
@@ -220,11 +233,10 @@ def test_a_reader_that_waits_for_its_buffer_gets_one_version(lab: Lab, event: st
         os.pwrite(os.open(there, os.O_WRONLY), b"c" * length, 0)
     lab.signal(signal.SIGCONT, "mount-2")
     # The rest of that version is lost with the process that had read it.
-    expected, found = b"o" * (2 * MIB if event == "crash" and is_changed else length), reading.result()
+    expected, found = (b"c" if event == "crash" and is_changed else b"o") * length, reading.result()
     expect(found == expected, f"the read gives {summary(found)}")
 
 
-@known_issue("split-read-ends-early-at-a-takeover")
 @pytest.mark.parametrize("event", ["crash", "upgrade"])
 def test_a_split_read_is_not_cut_short_by_a_takeover(lab: Lab, event: str) -> None:
     up(lab, length := 3 * MIB, mounts=3)

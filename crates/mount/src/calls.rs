@@ -44,6 +44,8 @@ struct Entry {
     may_yield: Option<ReadBudget>,
     /// If the call fails, it is not answered, but served again after this attempt at a handover.
     suspended_by: Option<u64>,
+    /// A handover waits for the call, although it is a read.
+    outlasts_handovers: bool,
 }
 
 /// The [budgets](crate::memory) whose reads can be asked to yield.
@@ -92,6 +94,7 @@ impl Calls {
             ends_at_any_signal: header.opcode == opcode::SETLKW,
             may_yield: None,
             suspended_by,
+            outlasts_handovers: false,
         };
         table.entries.insert(header.unique, entry);
         Some(Call {
@@ -143,7 +146,9 @@ impl Calls {
 
     /// Whether a call that a handover must wait for has been running since `moment`.
     pub fn is_running_since(&self, moment: Instant) -> bool {
-        let is_awaited = |entry: &Entry| entry.header.opcode != opcode::READ || entry.suspended_by.is_some();
+        let is_awaited = |entry: &Entry| {
+            entry.header.opcode != opcode::READ || entry.suspended_by.is_some() || entry.outlasts_handovers
+        };
         self.table.lock().entries.values().any(|entry| entry.began <= moment && is_awaited(entry))
     }
 
@@ -168,7 +173,11 @@ impl Calls {
         let mut table = self.table.lock();
         table.handover = Some(attempt);
         let mut found = false;
-        for entry in table.entries.values_mut().filter(|entry| entry.header.opcode == opcode) {
+        for entry in table
+            .entries
+            .values_mut()
+            .filter(|entry| entry.header.opcode == opcode && !entry.outlasts_handovers)
+        {
             (entry.suspended_by, found) = (Some(attempt), true);
             entry.cancel();
         }
@@ -195,6 +204,14 @@ impl Call<'_> {
     /// The attempt at a handover that has interrupted this call.
     pub fn suspended_by(&self) -> Option<u64> {
         self.calls.table.lock().entries.get(&self.unique)?.suspended_by
+    }
+
+    /// Keeps the call from being suspended. Returns false if it has been already.
+    pub fn outlast_handovers(&self) -> bool {
+        self.calls.table.lock().entries.get_mut(&self.unique).is_some_and(|entry| {
+            entry.outlasts_handovers = entry.suspended_by.is_none();
+            entry.outlasts_handovers
+        })
     }
 
     /// For an unlock, which the kernel may send as a wait for a lock. No program expects it to give `EINTR`.

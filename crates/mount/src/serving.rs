@@ -202,7 +202,8 @@ impl Server {
                 descriptors,
             )?;
         }
-        let workers = Workers::start(device, slots, adapter, memory, calls, link.sender.clone())?;
+        let workers =
+            Workers::start(device, slots, role == RESTART, adapter, memory, calls, link.sender.clone())?;
         if role == FIRST && makes_own_calls {
             check_own_calls()?;
         }

@@ -76,12 +76,25 @@ impl Workers {
     /// Starts serving, first the requests that a predecessor has left unanswered in `slots`.
     pub fn start(
         device: Arc<Device>,
-        slots: Vec<Slot>,
+        mut slots: Vec<Slot>,
+        follows_crash: bool,
         adapter: Adapter,
         memory: Memory,
         calls: Arc<Calls>,
         end: SyncSender<Event>,
     ) -> std::io::Result<Arc<Self>> {
+        for slot in &mut slots {
+            let failed = slot.partly_received().filter(|_| follows_crash);
+            match slot.reclaim(&device) {
+                Some(request) => Part::of(&request).into_iter().for_each(|part| adapter.split.inherit(part)),
+                None => failed
+                    .iter()
+                    .filter_map(Part::of)
+                    .filter(Part::is_write)
+                    .for_each(|write| adapter.split.inherit_failed(write)),
+            }
+            slot.mark_received();
+        }
         let (inherited, free_slots): (Vec<_>, Vec<_>) =
             slots.into_iter().partition(|slot| slot.reclaim(&device).is_some());
         let receivers = free_slots.len().min(1);
@@ -143,9 +156,7 @@ impl Workers {
         let has_no_waiters =
             poll(LOCK_SUSPEND_TIMEOUT + extension, || !self.calls.suspend(opcode::SETLKW, attempt));
         let split = &self.adapter.split;
-        split.is_quiescing.store(true, SeqCst);
         poll(limit + extension, || !split.delays_handover());
-        split.is_quiescing.store(false, SeqCst);
         let stopped_at = Instant::now();
         self.adapter.set_quiescing(true);
         let mut unblocked_at = stopped_at;
@@ -223,6 +234,7 @@ impl Workers {
                 self.gate.end_serving(slot);
                 continue;
             };
+            slot.mark_received();
             let request = Request::parse(&buffer[..length])?;
             let (header, part) = (request.header, Part::of(&request));
             let counted = self.adapter.sizes.queue.receive(header);
@@ -285,12 +297,19 @@ impl Workers {
             return None;
         };
         let ticket = Part::of(&request).map(|part| self.adapter.split.queue.add_later_part(part));
-        self.serve(request.header, None, ticket.is_some(), HeldRequest::Copied(bytes.to_vec()))
+        let suspended_by =
+            self.serve(request.header, None, ticket.is_some(), HeldRequest::Copied(bytes.to_vec()));
+        // A suspended read keeps its place in the queue, and gets another ticket when it is served again.
+        suspended_by.inspect(|_| std::mem::forget(ticket))
     }
 
     /// Answers a request that a dead process may have carried out, so that it takes effect at most once.
     fn fail_inherited(&self, request: Request) {
         let InHeader { opcode, pid, unique, .. } = request.header;
+        if let Some(size) = Part::of(&request).and_then(|write| self.adapter.count_inherited(&write)) {
+            self.device.reply(unique, Ok(&[WriteOut { size, _pad: 0 }.as_bytes()]));
+            return self.adapter.split.forget(request.header);
+        }
         tracing::warn!(opcode, pid, "a call fails with EIO, because the process that was serving it died");
         let call = self.calls.begin(request.header);
         // This fails only if the caller is being killed, the mount is closing, or the file is gone.
@@ -409,6 +428,9 @@ impl Workers {
                 call.synced.into_iter().for_each(|handle| self.adapter.client.confirm_report(handle));
             }
         }
+        if header.opcode == opcode::READ {
+            self.adapter.split.forget(header);
+        }
         None
     }
 
@@ -418,7 +440,10 @@ impl Workers {
         let reply = |size| self.device.reply(unique, Ok(&[WriteOut { size, _pad: 0 }.as_bytes()]));
         let join = || self.adapter.join_write(write, &held, call, &self.memory, &reply);
         let unserved = call.interrupt.guard(join).and_then(|is_served| match is_served {
-            true => Ok(None),
+            true => {
+                self.adapter.split.forget(write.header);
+                Ok(None)
+            }
             false => Arc::into_inner(held).map(Some).ok_or(Errno::IO),
         });
         unserved.unwrap_or_else(|errno| {

@@ -1,7 +1,9 @@
 //! Serves the parts of [split reads](crate::split), so that each chunk's bytes come from one version.
 
+use std::fs::File;
 use std::ops::Range;
 
+use bytes::Bytes;
 use catena_client::{Handle, InodeId, ReadKind};
 use rustix::io::{Errno, Result};
 
@@ -10,17 +12,32 @@ use crate::calls::Call;
 use crate::fuse::MAX_DATA_BYTES;
 use crate::memory::{Memory, ReadData};
 use crate::split::Part;
-use crate::split::callers::{Seen, WaitingCall};
+use crate::split::callers::{Hints, Seen, WaitingCall, is_synchronous};
 use crate::split::progress::Progress;
 use crate::split::queue::Turn;
-use crate::split::steps::{CHUNK, StepReader};
+use crate::split::steps::{CHUNK, MAX_STEP, StepReader, length_of, steps};
+use crate::split::submission::Submission;
 
 impl Adapter {
     /// Reads the bytes of a program's request, which is usually its whole call.
     pub(super) fn read_part(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
+        let mut filled =
+            self.read_in_turn(part, call, memory).inspect_err(|_| self.keep_place(part, call))?;
+        self.split.answers.conform(&part, &mut filled.parts)?;
+        Ok(filled)
+    }
+
+    /// Call when a read has failed. If a handover has suspended it, its later parts are then suspended too.
+    fn keep_place(&self, part: Part, call: &Call) {
+        if call.may_be_part && call.suspended_by().is_some() {
+            self.split.queue.keep_place(part);
+        }
+    }
+
+    fn read_in_turn(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
         let (split, size) = (&self.split, part.transfer.size);
         if call.may_be_part
-            && let Turn::Served(outcome) = split.queue.await_turn(&part, None, || !call.interrupt.is_raised())
+            && let Turn::Served(outcome) = split.queue.await_turn(&part, None, || call.interrupt.is_raised())
         {
             return outcome.map(ReadData::uncharged);
         }
@@ -31,29 +48,34 @@ impl Adapter {
         {
             return self.read_on(part, progress, reader, call, memory);
         }
-        progress.inspect(|progress| split.progress.end(progress));
+        let progress = progress.or_else(|| split.progress.decided_for(&part));
+        progress.filter(|it| !split.progress.is_inherited(it.call)).inspect(|it| split.progress.end(it));
         let may_tear = split.limits.may_go_on(size)
             && !part.bytes().end.is_multiple_of(CHUNK)
             && !self.client.is_immutable(InodeId(part.header.node));
+        // The kernel would turn the error of a synchronous call's later part into a short count.
+        let may_end_early = || u64::from(size) < MAX_STEP && !split.is_busy(&part);
         // A short request is seldom a part. One that meets the end of the file needs no look at its caller.
         let mut alone = None;
-        if progress.is_none() && !(may_tear && split.limits.gathers(&part)) {
+        if progress.is_none() && !(split.limits.gathers(&part) && (may_tear || may_end_early())) {
             let filled = self.read_alone(part, call, memory)?;
             if !may_tear || filled.length() < size as usize {
                 return Ok(filled);
             }
             alone = Some(ReadData::uncharged(filled.parts));
         }
-        match (split.look(&self.inspections, part, &[], false)?, alone) {
+        match (split.look(&self.inspections, part, &Hints::default()), alone) {
             (Seen::Waiting(waiting), _) => {
                 split.queue.leave(&part);
                 let reader = self.begin_reading(part, &waiting, call, memory)?;
                 self.read_on(part, Progress::new(&part, &waiting), reader, call, memory)
             }
             (_, Some(filled)) => Ok(filled),
-            (Seen::Pinning, None) => Err(Errno::IO),
-            (Seen::Whole, None) => self.read_alone(part, call, memory),
-            (Seen::Submitted | Seen::QueueFull, None) => self.read_for_followers(part, call, memory),
+            (Seen::NotFound(Submission::Pinning), None) if may_tear => Err(Errno::IO),
+            (Seen::NotFound(_), None) if may_tear && !is_synchronous(&part) => {
+                self.read_for_followers(part, call, memory)
+            }
+            (_, None) => self.read_alone(part, call, memory),
         }
     }
 
@@ -91,7 +113,8 @@ impl Adapter {
         Ok(filled)
     }
 
-    /// An earlier process may have served the start of this chunk. If the file has changed since, the call ends there.
+    /// An earlier process may have served the start of this chunk. If the file has changed since, the caller is given that
+    /// start again, from the present version.
     fn begin_reading(
         &self,
         part: Part,
@@ -101,18 +124,50 @@ impl Adapter {
     ) -> Result<StepReader> {
         let served = (part.transfer.offset / CHUNK * CHUNK).max(waiting.bytes.start)..part.transfer.offset;
         let mut reader = StepReader::new(served.start..waiting.bytes.end);
-        if !served.is_empty() {
-            let (present, waiting) = (
-                self.read_step(part.for_bytes(&served), &mut reader, call, memory)?.joined(),
-                waiting.clone(),
-            );
-            let is_unchanged = move || {
-                let mut given = vec![0; (served.end - served.start) as usize];
-                waiting.copy(served.start, &mut given).ok().filter(|_| given == present)
-            };
-            self.inspections.run(part.header, is_unchanged).ok_or(Errno::IO)?;
+        if served.is_empty() {
+            return self.cover_later_parts(part, waiting, &mut reader, call, memory).map(|()| reader);
         }
+        let present = self.read_step(part.for_bytes(&served), &mut reader, call, memory)?.joined();
+        // Opened while the caller is sure to wait, so that an inspection which is given up cannot write to its next program.
+        let open = move || File::options().write(true).open(format!("/proc/{}/mem", part.header.pid)).ok();
+        let is_inherited = self.split.progress.is_inherited(waiting.id);
+        let (buffers, waiting) =
+            (is_inherited.then(|| self.inspections.run(part.header, open)).flatten(), waiting.clone());
+        let bring_up_to_date = move || {
+            let mut given = vec![0; present.len()];
+            waiting.copy(served.start, &mut given).ok()?;
+            // If the file ends inside the served bytes by now, the call keeps them, and ends.
+            let is_whole = present.len() as u64 == served.end - served.start;
+            if given == present || !is_whole {
+                Some(())
+            } else {
+                waiting.replace(&buffers?, served.start, &present)
+            }
+        };
+        // Only a caller that will never use its buffer again is answered before that has ended.
+        let may_wait = || !self.split.kills.is_killed(part.header.pid);
+        self.inspections.run_while(part.header, bring_up_to_date, may_wait).flatten().ok_or(Errno::IO)?;
         Ok(reader)
+    }
+
+    /// Reads up to 16 MiB of a call at its first part, since only the first part's error reaches the caller.
+    fn cover_later_parts(
+        &self,
+        part: Part,
+        waiting: &WaitingCall,
+        reader: &mut StepReader,
+        call: &mut Call,
+        memory: &Memory,
+    ) -> Result<()> {
+        let end = steps(waiting.bytes.clone()).first().map_or(0, |step| step.end);
+        let later_chunks = part.bytes().end.next_multiple_of(CHUNK)..end;
+        if !later_chunks.is_empty() {
+            match memory.try_take_for_later_parts((end - part.transfer.offset) as usize) {
+                Some(credit) => reader.fetch_at_once(end, credit),
+                None => drop(self.fetch(part, later_chunks, call, memory)?),
+            }
+        }
+        Ok(())
     }
 
     fn read_on(
@@ -131,7 +186,7 @@ impl Adapter {
             Err(_) if call.suspended_by().is_some() => part.bytes().start,
             _ => progress.end,
         };
-        self.split.progress.advance(progress, next, Some(reader));
+        self.split.progress.advance(progress, &part, next, Some(reader));
         filled
     }
 
@@ -140,18 +195,36 @@ impl Adapter {
         if call.interrupt.is_raised() {
             return Err(Errno::INTR);
         }
-        let followers = self.split.queue.gather(&part);
-        let end = followers.last().map_or(part, |last| last.part).bytes().end;
-        let mut reader = StepReader::new(part.transfer.offset..end);
-        let own = self.read_step(part, &mut reader, call, memory)?;
+        let followers = self.split.queue.gather(&part, |_| ());
         if followers.is_empty() {
-            return Ok(own);
+            return self.fetch(part, part.bytes(), call, memory);
         }
-        let own = ReadData::uncharged({ own }.parts);
-        for follower in followers {
-            let filled = self.read_step(follower.part, &mut reader, call, memory)?;
-            follower.finish(Ok(filled.parts));
+        let parts = Vec::from_iter([part].into_iter().chain(followers.iter().map(|it| it.part)));
+        let mut reader = StepReader::new(part.transfer.offset..parts[followers.len()].bytes().end);
+        let own = self.read_gathered(&parts, &mut reader, call, memory);
+        let own = own.inspect_err(|_| self.keep_place(part, call))?;
+        for (index, follower) in followers.into_iter().enumerate() {
+            follower.finish(Ok(self.read_gathered(&parts[index + 1..], &mut reader, call, memory)?));
         }
-        Ok(own)
+        Ok(ReadData::uncharged(own))
+    }
+
+    /// The bytes for the first of an asynchronous call's remaining `parts`.
+    fn read_gathered(
+        &self,
+        parts: &[Part],
+        reader: &mut StepReader,
+        call: &mut Call,
+        memory: &Memory,
+    ) -> Result<Vec<Bytes>> {
+        let fetches = length_of(reader.ahead().0) < parts[0].transfer.size as usize && !reader.ahead().1;
+        let first = self.read_step(parts[0], reader, call, memory)?.parts;
+        if fetches {
+            // Once any part has been answered, the others must be too.
+            call.outlast_handovers().then_some(()).ok_or(Errno::INTR)?;
+            let (ahead, is_complete) = reader.ahead();
+            self.split.answers.decide(parts.iter().copied(), [&first, ahead].concat(), is_complete);
+        }
+        Ok(first)
     }
 }

@@ -2,10 +2,9 @@
 //!
 //! This comes before the write has its share of the [memory](crate::memory), since later parts may be holding all of that.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use catena_client::{Credit, Handle, InodeId, WriteKind, ZeroCopyBuffer};
@@ -15,16 +14,18 @@ use rustix::io::{Errno, Result};
 use super::write::Joined;
 use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::calls::Call;
+use crate::kernel::refusals::Place;
 use crate::memory::{HeldRequest, Memory};
-use crate::split::callers::{SAMPLE_BYTES, Seen, WaitingCall, is_synchronous};
+use crate::split::callers::{Hints, SAMPLE_BYTES, Seen, WaitingCall, is_synchronous};
+use crate::split::plan::{Caller, Facts, Plan, plan};
 use crate::split::progress::Progress;
 use crate::split::queue::{Follower, Turn};
 use crate::split::steps::{CHUNK, MAX_STEP, steps, steps_for_part};
+use crate::split::submission::Submission;
+use crate::split::unfinished::Fate;
 use crate::split::{MAX_WAIT_FOR_CALLER, Part};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// Lets a handover begin between two appends.
-const PAUSE_FOR_HANDOVER: Duration = Duration::from_millis(5);
 
 /// One request's work on a split write.
 struct Joining<'work> {
@@ -53,28 +54,49 @@ impl Adapter {
         memory: &Memory,
         reply: &dyn Fn(u32),
     ) -> Result<bool> {
-        let (split, node) = (&self.split, part.header.node);
+        let node = part.header.node;
         part.header.node = self.nodes.inode(node).0;
-        if let Some(progress) = split.progress.before(&part) {
-            if split.is_in_call(&self.inspections, &part, progress.call) != Some(false) {
-                return Joining::new(self, node, part, held, call, memory)
-                    .go_on(progress, reply)
-                    .map(|()| true);
-            }
+        Joining::new(self, node, part, held, call, memory)
+            .serve(reply)
+            .inspect_err(|_| _ = self.sizes.change(node, |it| it.fail_write(part.header.unique)))
+    }
+
+    /// For a part that a dead process has left unanswered: the count to answer with, if that process had written it.
+    pub fn count_inherited(&self, part: &Part) -> Option<u32> {
+        let (split, bytes) = (&self.split, part.bytes());
+        let progress = split.progress.decided_for(part).or_else(|| self.progress_before(part).ok()?)?;
+        if progress.written < bytes.end && !progress.is_append {
             split.progress.end(&progress);
+            return None;
         }
-        // If a later part of an append were served alone, it could replace another host's record.
-        let may_be_later = !is_synchronous(&part) && self.may_continue_append(node, part.transfer.offset);
-        let later_part = may_be_later.then(|| split.queue.add_later_part(part));
-        if !call.may_be_part && later_part.is_none() {
-            return Ok(false);
+        Some(self.count_part(progress, part))
+    }
+
+    /// The synchronous write of which this is the next part.
+    fn progress_before(&self, part: &Part) -> Result<Option<Progress>> {
+        let Some(progress) = self.split.progress.before(part) else { return Ok(None) };
+        match self.split.is_in_call(&self.inspections, part, progress.call) {
+            Some(true) => return Ok(Some(progress)),
+            Some(false) => self.split.progress.end(&progress),
+            None => {
+                self.split.progress.cut_short(progress);
+                return Err(Errno::IO);
+            }
         }
-        if let Turn::Served(outcome) = split.queue.await_turn(&part, Some(held), || true) {
-            return outcome.map(|_| reply(part.transfer.size)).map(|()| true);
-        }
-        let outcome = Joining::new(self, node, part, held, call, memory).lead(reply);
-        split.queue.leave(&part);
-        outcome
+        Ok(None)
+    }
+
+    /// Returns how many of the part's bytes have been written, which must then be its answer.
+    fn count_part(&self, progress: Progress, part: &Part) -> u32 {
+        let bytes = part.bytes();
+        let next = progress.written.clamp(bytes.start, bytes.end);
+        self.split.progress.advance(
+            progress,
+            part,
+            if next == bytes.end { next } else { progress.end },
+            None,
+        );
+        (next - bytes.start) as u32
     }
 }
 
@@ -91,37 +113,84 @@ impl<'work> Joining<'work> {
         Self { adapter, node, part, call, memory, received, caller: None, credit: Cell::new(None), written }
     }
 
-    fn look(&self, caller_waits: bool) -> Result<Seen> {
-        let mut sample = vec![0; SAMPLE_BYTES.min(self.part.transfer.size as usize)];
-        self.received[0].1.copy_written(0, &mut sample)?;
-        self.adapter.split.look(&self.adapter.inspections, self.part, &sample, caller_waits)
+    fn serve(self, reply: &dyn Fn(u32)) -> Result<bool> {
+        let (Self { adapter, node, part, .. }, split) = (&self, &self.adapter.split);
+        if split.progress.take_miscount(part) {
+            tracing::warn!(
+                "a write fails with EIO, because it may repeat the end of an append that was stored whole"
+            );
+            return Err(Errno::IO);
+        }
+        if let Some(progress) = adapter.progress_before(part)? {
+            return self.go_on(progress, reply).map(|()| true);
+        }
+        // Another thread may still be receiving the part before this one.
+        let may_be_later = !is_synchronous(part)
+            && (split.limits.gathers(part)
+                || split.unfinished.may_include(part)
+                || adapter.may_continue_append(*node, part.transfer.offset));
+        let (part, _ticket) = (*part, may_be_later.then(|| split.queue.add_later_part(*part)));
+        if !self.call.may_be_part && !may_be_later {
+            return self.lead(reply);
+        }
+        if let Turn::Served(outcome) = split.queue.await_turn(&part, Some(&self.received[0].1), || false) {
+            return outcome.map(|_| reply(part.transfer.size)).map(|()| true);
+        }
+        let outcome = self.lead(reply);
+        split.queue.leave(&part);
+        outcome
     }
 
+    fn look(&self, caller_waits: bool, may_be_append: bool) -> Seen {
+        let mut sample = vec![0; SAMPLE_BYTES.min(self.part.transfer.size as usize)];
+        if self.received[0].1.copy_written(0, &mut sample).is_err() {
+            return Seen::NotFound(Submission::Hidden);
+        }
+        let hints = Hints { sample: sample.into(), caller_waits, may_be_append };
+        self.adapter.split.look(&self.adapter.inspections, self.part, &hints)
+    }
+
+    fn is_killed(&self) -> bool {
+        self.adapter.split.kills.is_killed(self.part.header.pid)
+    }
+
+    /// Serves a request that no unserved part precedes.
     fn lead(mut self, reply: &dyn Fn(u32)) -> Result<bool> {
         let Self { adapter, node, part, .. } = self;
-        let began = Instant::now();
-        let may_be_append = adapter.may_be_append(node, &part);
+        let earlier = adapter.split.unfinished.take_fate_before(&part);
+        let may_go_on = adapter.split.limits.may_go_on(part.transfer.size);
+        let may_be_append = (may_go_on || earlier.is_some()) && adapter.may_be_append(node, &part);
         let is_step = u64::from(part.transfer.size) == MAX_STEP && part.bytes().end.is_multiple_of(CHUNK);
-        if !adapter.split.limits.may_go_on(part.transfer.size) || (is_step && !may_be_append) {
-            return Ok(false);
-        }
-        let caller_waits = part.bytes().end > adapter.highest_size(node);
-        let mut seen = self.look(caller_waits)?;
-        while may_be_append
-            && matches!(seen, Seen::QueueFull)
-            && began.elapsed() < MAX_WAIT_FOR_CALLER
-            && !self.is_plain(part)?
-        {
-            std::thread::sleep(POLL_INTERVAL);
-            seen = self.look(caller_waits)?;
-        }
-        match seen {
-            Seen::Whole => Ok(false),
-            Seen::Waiting(waiting) => {
-                let progress = Progress::new(&part, self.caller.insert(waiting));
-                self.go_on(progress, reply).map(|()| true)
-            }
-            seen => self.write_with_followers(may_be_append, &seen, reply),
+        let needs_look = earlier.is_some() || (may_go_on && (may_be_append || !is_step));
+        let (began, caller_waits) =
+            (Instant::now(), needs_look && part.bytes().end > adapter.highest_size(node));
+        loop {
+            let is_last_look = began.elapsed() >= MAX_WAIT_FOR_CALLER;
+            let seen = if needs_look { self.look(caller_waits, may_be_append) } else { Seen::Whole };
+            let caller = match &seen {
+                _ if self.is_killed() => Caller::Killed,
+                Seen::Whole => Caller::InWholeCall,
+                Seen::Waiting(call) => Caller::InSplitCall { is_append: call.is_append },
+                Seen::NotFound(submission) => Caller::NotFound(*submission),
+            };
+            let planned = {
+                let (place, kind) = (LazyCell::new(|| self.place()), LazyCell::new(|| self.seen_kind(part)));
+                plan(Facts { caller, earlier, may_be_append }, || *place, || *kind)
+            };
+            return match (planned, seen) {
+                (Plan::Wait, _) if !is_last_look => {
+                    std::thread::sleep(POLL_INTERVAL);
+                    continue;
+                }
+                (Plan::Serve, Seen::Waiting(waiting)) => {
+                    let progress = Progress::new(&part, self.caller.insert(waiting));
+                    self.go_on(progress, reply).map(|()| true)
+                }
+                (Plan::Serve, _) => Ok(false),
+                (Plan::Fail(errno), Seen::Whole | Seen::Waiting(_)) => Err(errno),
+                (plan, Seen::NotFound(submission)) => self.serve_with_followers(plan, submission, reply),
+                (plan, _) => self.serve_with_followers(plan, Submission::Hidden, reply),
+            };
         }
     }
 
@@ -131,27 +200,19 @@ impl<'work> Joining<'work> {
         split.queue.leave(&self.part);
         self.written.set(progress.written);
         // An append that was cut short cannot be taken up again, since another host may have appended since.
-        let has_work = progress.written < bytes.end && (self.caller.is_some() || !progress.is_append);
+        let has_work = progress.written < bytes.end
+            && (self.caller.is_some() || !(progress.is_append || self.is_killed()));
         if has_work
             && self.caller.is_none()
             && bytes.end < progress.end
-            && let Seen::Waiting(waiting) = self.look(true)?
+            && let Seen::Waiting(waiting) = self.look(true, false)
         {
             self.caller = Some(waiting);
         }
         let is_answered = Cell::new(false);
         let answer = || {
-            let (written, next) = (self.written.get(), self.written.get().min(bytes.end));
-            split.progress.advance(
-                progress.written_to(written),
-                if next == bytes.end { next } else { progress.end },
-                None,
-            );
-            if progress.is_append && next == progress.end && split.is_quiescing.load(Relaxed) {
-                std::thread::sleep(PAUSE_FOR_HANDOVER);
-            }
             is_answered.set(true);
-            reply((next - bytes.start) as u32);
+            reply(self.adapter.count_part(progress.written_to(self.written.get()), &self.part));
         };
         if has_work {
             let end = self.caller.as_ref().map_or(bytes.end, |caller| caller.bytes.end);
@@ -170,43 +231,64 @@ impl<'work> Joining<'work> {
         Ok(())
     }
 
-    /// Serves an asynchronous call from its first part.
-    fn write_with_followers(mut self, may_be_append: bool, seen: &Seen, reply: &dyn Fn(u32)) -> Result<bool> {
-        let Self { adapter, node, part, .. } = self;
-        let is_submitted = matches!(seen, Seen::Submitted);
-        adapter.await_queue(InodeId(part.header.node), || !self.call.interrupt.is_raised());
-        let mut followers = adapter.split.queue.gather(&part);
-        if followers.is_empty() && is_submitted && !self.call.interrupt.is_raised() {
-            return Ok(false);
+    /// Gives one outcome to this request, to the parts that have come after it, and to those that are yet to come.
+    fn serve_with_followers(
+        mut self,
+        plan: Plan,
+        submission: Submission,
+        reply: &dyn Fn(u32),
+    ) -> Result<bool> {
+        let Self { adapter, part, call, .. } = self;
+        let (split, may_have_followers) = (&adapter.split, !is_synchronous(&part));
+        if may_have_followers {
+            adapter.await_queue(InodeId(part.header.node), || !call.interrupt.is_raised());
         }
-        let mut write = |followers: &mut Vec<Follower>| {
-            for follower in followers.iter() {
-                self.received.push((follower.part.bytes(), follower.held.clone().ok_or(Errno::NOMEM)?));
-            }
-            let is_plain = !may_be_append || self.is_plain(part)?;
-            if is_plain {
-                // The thread's next call may be an append that begins where this one ends.
-                let goes_on = |it: &&Follower| {
-                    !adapter.may_be_append(node, &it.part) || self.is_plain(it.part) == Ok(true)
-                };
-                let count = followers.iter().take_while(goes_on).count();
-                // The others get their requests back before they wake.
-                self.received.truncate(1 + count);
-                followers.truncate(count);
-            }
-            let last = followers.last().map_or(part, |last| last.part);
-            if matches!(seen, Seen::Pinning) || self.call.interrupt.is_raised() || !(is_plain || is_submitted)
-            {
-                adapter.split.queue.refuse_after(last, Errno::IO);
-                return Err(Errno::IO);
-            }
-            self.write_steps(
-                &steps(part.bytes().start..last.bytes().end),
-                is_plain.then_some(WriteKind::Offset),
-                &|| (),
-            )
+        let (plan, has_all) = match call.interrupt.is_raised() {
+            true => (Plan::Fail(Errno::IO), false),
+            false => (plan, submission == Submission::Finished),
         };
-        let outcome = write(&mut followers);
+        let concerns_later_parts = !has_all
+            && match plan {
+                Plan::Overwrite => false,
+                Plan::Join => {
+                    submission == Submission::Hidden
+                        || matches!(self.place(), Place::AtSize | Place::AtPassedSize)
+                }
+                _ => true,
+            };
+        let mut unfinished = None;
+        let mut note_last = |last: &Part| {
+            if concerns_later_parts && split.limits.may_go_on(last.transfer.size) {
+                split.unfinished.note(unfinished.insert(*last), None);
+            }
+        };
+        let mut followers = if may_have_followers {
+            split.queue.gather(&part, note_last)
+        } else {
+            note_last(&part);
+            Vec::new()
+        };
+        let outcome = match plan {
+            Plan::Overwrite | Plan::Join if followers.is_empty() && unfinished.is_none() => return Ok(false),
+            Plan::Overwrite => self.write_gathered(&mut followers, Some(WriteKind::Offset)),
+            Plan::Join => {
+                let is_plain = !followers.is_empty() && self.seen_kind(part) == WriteKind::Offset;
+                self.write_gathered(&mut followers, is_plain.then_some(WriteKind::Offset))
+            }
+            Plan::Extend(otherwise) => self
+                .write_gathered(&mut followers, Some(WriteKind::Unknown))
+                .map_err(|errno| if errno == AMBIGUOUS { otherwise } else { errno }),
+            Plan::Fail(errno) => Err(errno),
+            Plan::Wait | Plan::Serve => Err(Errno::IO),
+        };
+        match (unfinished, outcome) {
+            (None, _) => {}
+            (Some(last), Ok(())) => split.unfinished.note(&last, Some(Fate::Stored)),
+            // A synchronous call ends at its first error.
+            (Some(last), Err(_)) if !may_have_followers => split.unfinished.forget(last.transfer.handle),
+            (Some(last), Err(AMBIGUOUS)) => split.unfinished.note(&last, Some(Fate::Refused)),
+            (Some(last), Err(_)) => split.unfinished.note(&last, Some(Fate::Failed)),
+        }
         let outcome_of = |part: Part| if part.bytes().end <= self.written.get() { Ok(()) } else { outcome };
         for follower in followers {
             let outcome = outcome_of(follower.part);
@@ -215,10 +297,37 @@ impl<'work> Joining<'work> {
         outcome_of(part).map(|()| reply(part.transfer.size)).map(|()| true)
     }
 
-    /// Whether the caller is seen to have made `part` for a write that is no append.
-    fn is_plain(&self, part: Part) -> Result<bool> {
-        let buffer = self.assemble(&part.bytes(), true)?;
-        Ok(self.adapter.is_seen_at_offset(self.node, &part, &buffer.bytes))
+    fn write_gathered(&mut self, followers: &mut Vec<Follower>, kind: Option<WriteKind>) -> Result<()> {
+        let Self { adapter, node, part, .. } = *self;
+        for follower in followers.iter() {
+            self.received.push((follower.part.bytes(), follower.held.clone().ok_or(Errno::NOMEM)?));
+        }
+        // The last part may have been sent since the plan was made.
+        if !followers.is_empty() && self.is_killed() {
+            return Err(Errno::INTR);
+        }
+        if kind == Some(WriteKind::Offset) {
+            // The thread's next call may be an append that begins where this one ends.
+            let goes_on = |it: &&Follower| {
+                !adapter.may_be_append(node, &it.part) || self.seen_kind(it.part) == WriteKind::Offset
+            };
+            let count = followers.iter().take_while(goes_on).count();
+            // The others get their requests back before they wake.
+            self.received.truncate(1 + count);
+            followers.truncate(count);
+        }
+        let last = followers.last().map_or(part, |last| last.part);
+        self.write_steps(&steps(part.bytes().start..last.bytes().end), kind, &|| ())
+    }
+
+    fn place(&self) -> Place {
+        self.adapter.place(self.node, self.part.transfer.offset, self.part.header.unique)
+    }
+
+    /// The kind of the write for which the caller is seen to have made `part`.
+    fn seen_kind(&self, part: Part) -> WriteKind {
+        let assembled = self.assemble(&part.bytes(), true);
+        assembled.map_or(WriteKind::Unknown, |buffer| self.adapter.seen_kind(self.node, &part, &buffer.bytes))
     }
 
     /// Calls `accepted` once the last step can no longer fail. The steps end early at a bad address of the caller's.
@@ -305,6 +414,10 @@ impl<'work> Joining<'work> {
                 .inspections
                 .run_while(self.part.header, copy, may_wait)
                 .unwrap_or(Err(Errno::IO))?;
+            // The kernel can take a killed process's memory early, which looks like a bad address.
+            if buffer.len() < length && self.is_killed() {
+                return Err(Errno::IO);
+            }
         }
         Ok(ZeroCopyBuffer { bytes: buffer.freeze(), memory_bytes: Buffer::allocated_for(length) })
     }

@@ -12,6 +12,7 @@ use super::sizes::{InodeLock, is_inside_a_page};
 use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::fuse::abi::InHeader;
 use crate::fuse::caller::{self, SystemCall};
+use crate::fuse::own_calls::remembered_size;
 
 impl Adapter {
     /// Returns the attributes for the answer.
@@ -70,11 +71,15 @@ impl Adapter {
         header: InHeader,
         changes: AttributeChanges,
     ) -> Result<AttributeChanges> {
-        let may_be_kernels = |&size: &u64| self.sizes.look(node, |it| it.may_have_been(size, header.unique));
+        let may_be_kernels = |&size: &u64| {
+            self.sizes.look(node, |it| it.may_have_been(size, header.unique))
+            // The kernel is asked too, so that no mistake in counting its writes can cut off another host's bytes.
+            || remembered_size(node).ok().is_none_or(|remembered| remembered == size)
+        };
         let Some(size) = changes.size.filter(may_be_kernels) else {
             return Ok(changes);
         };
-        if self.inspections.run(header, move || Some(is_in_ftruncate(header))) == Some(true) {
+        if self.inspections.run(header, move || Some(is_in_ftruncate(header, size))) == Some(true) {
             return Ok(changes);
         }
         if self.client.size(InodeId(header.node)).errno()? == size {
@@ -85,7 +90,9 @@ impl Adapter {
     }
 }
 
-fn is_in_ftruncate(InHeader { pid: thread, node, .. }: InHeader) -> bool {
-    let Some(SystemCall::Truncate { descriptor }) = caller::system_call(thread) else { return false };
-    !caller::is_io_uring_worker(thread) && caller::position_in(thread, descriptor, node).is_some()
+fn is_in_ftruncate(InHeader { pid: thread, node, .. }: InHeader, wanted: u64) -> bool {
+    let Some(SystemCall::Truncate { descriptor, size }) = caller::system_call(thread) else { return false };
+    size == wanted
+        && !caller::is_io_uring_worker(thread)
+        && caller::position_in(thread, descriptor, node).is_some()
 }

@@ -139,29 +139,37 @@ impl Adapter {
     fn classify(&self, node: u64, write: Received) -> WriteKind {
         let Received { header, request: TransferIn { offset, .. }, .. } = write;
         let seen = write.write_kind(&self.inspections);
-        let (is_exact, may_be_at_size) = self.sizes.look(node, |it| (it.is_exact(), it.may_be(offset)));
-        if !write.caller_waits && may_be_at_size {
+        if !write.caller_waits && self.sizes.look(node, |it| it.may_be(offset)) {
             self.sizes.adjust_soon(node);
         }
-        let is_at_size = match seen {
+        let place = match seen {
             WriteKind::Offset => return seen,
-            WriteKind::Append if write.caller_waits => return seen,
-            _ => (is_exact && may_be_at_size) || remembered_size(node).ok().is_none_or(|size| size == offset),
+            WriteKind::Append if write.caller_waits && !self.may_continue_append(node, offset) => {
+                return seen;
+            }
+            _ => self.place(node, offset, header.unique),
         };
         let id = identify(write);
-        let found = self
-            .files
-            .change(node, |file| (file.size.has_passed(offset, header.unique), file.refusals.take(id)));
-        let (has_passed, repetition) = found.unwrap_or((true, Repetition::None));
-        let place = match (is_at_size, has_passed) {
-            (true, _) => Place::AtSize,
-            (false, true) => Place::AtPassedSize,
-            (false, false) => Place::Elsewhere,
-        };
+        let repetition = self.files.change(node, |file| file.refusals.take(id)).unwrap_or(Repetition::None);
         if (place, seen) == (Place::AtPassedSize, WriteKind::Unknown) {
             self.sizes.forget_passed_soon(node);
         }
-        decide(place, seen, repetition)
+        decide(write.descriptor(), place, seen, repetition)
+    }
+
+    /// This may ask the kernel for its size.
+    pub(super) fn place(&self, node: u64, offset: u64, request: u64) -> Place {
+        let is_known = self.sizes.look(node, |it| it.is_exact() && it.may_be(offset));
+        let size = if is_known { offset } else { remembered_size(node).unwrap_or(offset) };
+        if size == offset {
+            Place::AtSize
+        } else if self.files.look(node, |file| file.size.has_passed(offset, request)) != Some(false) {
+            Place::AtPassedSize
+        } else if self.split.limits.holds_a_part(size..offset) {
+            Place::PastSize
+        } else {
+            Place::Elsewhere
+        }
     }
 
     fn refuse(&self, node: u64, write: Received) -> Result<()> {
@@ -179,8 +187,9 @@ impl Adapter {
 
     /// Whether the write begins at least a part's length past the kernel's size, as the later parts of an append do.
     pub(super) fn may_continue_append(&self, node: u64, offset: u64) -> bool {
-        let is_part = |gap: u64| self.split.limits.may_go_on(gap.try_into().unwrap_or(u32::MAX));
-        is_part(offset) && self.sizes.look(node, |it| offset > it.highest() && is_part(offset - it.low()))
+        let limits = self.split.limits;
+        limits.holds_a_part(0..offset)
+            && self.sizes.look(node, |it| offset > it.high() && limits.holds_a_part(it.low()..offset))
     }
 
     /// A write that ends past this extends the kernel's size, so its caller waits for the answer.
@@ -188,8 +197,8 @@ impl Adapter {
         self.sizes.look(node, |it| it.highest())
     }
 
-    pub(super) fn is_seen_at_offset(&self, node: u64, part: &Part, bytes: &[u8]) -> bool {
-        self.received(node, part, bytes).write_kind(&self.inspections) == WriteKind::Offset
+    pub(super) fn seen_kind(&self, node: u64, part: &Part, bytes: &[u8]) -> WriteKind {
+        self.received(node, part, bytes).write_kind(&self.inspections)
     }
 
     pub(super) fn classify_joined(&self, node: u64, part: &Part, bytes: &[u8]) -> WriteKind {

@@ -6,7 +6,6 @@
 //! for the request.
 
 use std::cell::OnceCell;
-use std::fs::File;
 use std::io::{self, Read};
 use std::path::PathBuf;
 use std::task::Poll;
@@ -16,7 +15,9 @@ use catena_client::Owners;
 use rustix::thread::CapabilitySet;
 
 use super::abi::InHeader;
-use super::caller_memory::{CallerWrite, Source};
+use super::caller_memory::{CallerWrite, Source, Submission};
+use super::compat::RawCall;
+use super::inspections::open_proc;
 use super::thread_state::{ProcessorUse, ThreadState};
 
 /// The processor time that a thread may use between sending a request and sleeping. It takes microseconds, but a
@@ -25,14 +26,17 @@ const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
 /// The pause between two looks at a thread starts here, and grows by a quarter each time.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// No call of a 64-bit process has this number.
-const PWRITEV2_OF_32_BITS: libc::c_long = if cfg!(target_arch = "x86_64") { 379 } else { 393 };
+/// The place of the `PF_` flags, for [`stat_field`].
+const FLAGS: usize = 6;
 /// About 7 ms of pauses.
 const BRIEF_POLLS: usize = 20;
 
 /// The kernel turns every fatal signal into a pending SIGKILL on each thread.
 pub fn is_dying(thread: u32) -> bool {
-    let status = read_whole(thread, "status").unwrap_or_default();
+    shows_sigkill(&read_whole(thread, "status").unwrap_or_default())
+}
+
+pub(super) fn shows_sigkill(status: &str) -> bool {
     let masks =
         status.lines().filter_map(|line| line.strip_prefix("SigPnd:").or(line.strip_prefix("ShdPnd:")));
     let mut masks = masks.filter_map(|mask| u64::from_str_radix(mask.trim(), 16).ok());
@@ -84,8 +88,36 @@ fn numbers(text: &str) -> impl Iterator<Item = u32> {
 /// Whether the thread is, or may be, one of the kernel's io_uring workers. They make no system calls, so their
 /// `syscall` file means nothing.
 pub fn is_io_uring_worker(thread: u32) -> bool {
-    const FLAGS: usize = 6;
     stat_field(thread, FLAGS).is_none_or(|flags| flags & libc::PF_IO_WORKER as u64 != 0)
+}
+
+/// Whether the thread has acted on a fatal signal.
+pub(super) fn has_taken_fatal_signal(thread: u32) -> bool {
+    stat_field(thread, FLAGS).is_some_and(|flags| flags & libc::PF_SIGNALED as u64 != 0)
+}
+
+/// Whether the thread is seen to have left its program, through `execve` or `exit`. No thread can make this wait.
+pub fn has_left_program(thread: u32) -> bool {
+    match read_whole(thread, "status") {
+        Some(status) => !shows_memory(&status) || is_between_programs(thread),
+        None => std::fs::exists(directory(thread)).is_ok_and(|exists| !exists),
+    }
+}
+
+pub(super) fn shows_memory(status: &str) -> bool {
+    status.contains("\nVmSize:")
+}
+
+/// The kernel function in which the thread sleeps. It is "0" if the thread has woken, or has only just gone to sleep.
+pub fn waiting_function(thread: u32) -> io::Result<String> {
+    read(thread, "wchan")
+}
+
+/// The kernel functions through which the thread went to sleep. `Ok(None)` if it ran during the look.
+pub fn kernel_stack(thread: u32) -> io::Result<Option<String>> {
+    let (used, was_asleep) = (ProcessorUse::of(&directory(thread)), !is_runnable(thread));
+    let stack = io::read_to_string(open_proc(thread, "stack")?)?;
+    Ok((was_asleep && !is_runnable(thread) && ProcessorUse::of(&directory(thread)) == used).then_some(stack))
 }
 
 /// Counts from the field after the thread's name, which may hold anything.
@@ -173,7 +205,7 @@ impl AnsweredCall {
                 let is_other_call = |line: String| {
                     line.starts_with('-')
                         || matches!(
-                            parse_call(&line),
+                            RawCall::parse(&line).filter(|call| !call.may_have_32_bits()).map(interpret),
                             Some(SystemCall::Write(_) | SystemCall::Read { .. } | SystemCall::Splice)
                         )
                 };
@@ -196,16 +228,14 @@ pub enum SystemCall {
         offset: Option<u64>,
         buffer: Source,
     },
-    IoSubmit {
-        list_address: u64,
-        count: u64,
-    },
+    IoSubmit(Submission),
     /// `io_destroy`, `io_uring_enter` or `execve`, in which a thread can wait for a ring that is not mapped.
     OnRing,
     /// It is in no call, and goes on running.
     Computing,
     Truncate {
         descriptor: u32,
+        size: u64,
     },
     Rename {
         /// The addresses of the old and the new path.
@@ -228,23 +258,31 @@ pub enum SystemCall {
 /// way to sleep. If it goes on computing, it left the request to finish by itself. One that gets no core is waited for,
 /// so call this only in an inspection.
 pub fn system_call(thread: u32) -> Option<SystemCall> {
-    match poll_system_call(thread, usize::MAX) {
+    match poll_system_call(thread, usize::MAX, |call| Poll::Ready(call.to_native(thread))) {
         Poll::Ready(call) => call,
         Poll::Pending => None,
     }
 }
 
-/// As [`system_call`], but does not wait for a thread that gets no core.
+/// As [`system_call`], but waits neither for a thread that gets no core, nor for its memory.
 pub fn system_call_if_prompt(thread: u32) -> Poll<Option<SystemCall>> {
-    poll_system_call(thread, BRIEF_POLLS)
+    let if_native = |call: RawCall| if call.may_have_32_bits() { Poll::Pending } else { Poll::Ready(call) };
+    poll_system_call(thread, BRIEF_POLLS, if_native)
 }
 
-fn poll_system_call(thread: u32, polls: usize) -> Poll<Option<SystemCall>> {
+fn poll_system_call(
+    thread: u32,
+    polls: usize,
+    to_native: impl Fn(RawCall) -> Poll<RawCall>,
+) -> Poll<Option<SystemCall>> {
     let (mut first_run_time, mut pause) = (None, MIN_POLL_INTERVAL);
     for _ in 0..polls {
         match read(thread, "syscall") {
             Ok(line) if line.starts_with("running") => {}
-            line => return Poll::Ready(line.ok().and_then(|line| parse_call(&line))),
+            line => {
+                let call = line.ok().and_then(|line| RawCall::parse(&line));
+                return call.map_or(Poll::Ready(None), |call| to_native(call).map(interpret).map(Some));
+            }
         }
         let Some(run_time) = run_time(thread) else { return Poll::Ready(None) };
         match first_run_time {
@@ -270,10 +308,7 @@ pub fn has_runnable_sibling(thread: u32) -> bool {
     siblings.any(|sibling| ThreadState::of(&sibling.path()) == ThreadState::Runnable)
 }
 
-fn parse_call(line: &str) -> Option<SystemCall> {
-    let mut words = line.split_whitespace();
-    let number = words.next()?.parse().ok()?;
-    let arguments = words.filter_map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+fn interpret(RawCall { number, arguments, width, .. }: RawCall) -> SystemCall {
     let write = |descriptor: u64, source, offset: u64, flags: u64| {
         let (descriptor, offset) = (Some(descriptor as u32), (offset != u64::MAX).then_some(offset));
         SystemCall::Write(CallerWrite { descriptor, offset, flags: flags as i32, source })
@@ -282,36 +317,35 @@ fn parse_call(line: &str) -> Option<SystemCall> {
         let has_offset = !matches!(number, libc::SYS_read | libc::SYS_readv) && offset != u64::MAX;
         SystemCall::Read { descriptor: descriptor as u32, offset: has_offset.then_some(offset), buffer }
     };
-    Some(match (number, &*Vec::from_iter(arguments)) {
+    match (number, &arguments) {
         (libc::SYS_read | libc::SYS_pread64, &[descriptor, address, length, offset, ..]) => {
             read(descriptor, Source::Buffer { address, length }, offset)
         }
         (
             libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2,
             &[descriptor, address, count, offset, ..],
-        ) => read(descriptor, Source::Vector { address, count }, offset),
+        ) => read(descriptor, Source::Vector { address, count, width }, offset),
         (libc::SYS_write | libc::SYS_pwrite64, &[descriptor, address, length, offset, ..]) => {
             let offset = if number == libc::SYS_write { u64::MAX } else { offset };
             write(descriptor, Source::Buffer { address, length }, offset, 0)
         }
         (libc::SYS_writev | libc::SYS_pwritev, &[descriptor, address, count, offset, ..]) => {
             let offset = if number == libc::SYS_writev { u64::MAX } else { offset };
-            write(descriptor, Source::Vector { address, count }, offset, 0)
+            write(descriptor, Source::Vector { address, count, width }, offset, 0)
         }
         (libc::SYS_pwritev2, &[descriptor, address, count, offset, _, flags, ..]) => {
-            write(descriptor, Source::Vector { address, count }, offset, flags)
+            write(descriptor, Source::Vector { address, count, width }, offset, flags)
         }
-        (libc::SYS_io_submit, &[_, count, list_address, ..]) => SystemCall::IoSubmit { list_address, count },
-        // Only its flags are read.
-        (PWRITEV2_OF_32_BITS, &[_, _, _, _, _, flags, ..]) => {
-            let source = Source::Buffer { address: 0, length: 0 };
-            SystemCall::Write(CallerWrite { descriptor: None, offset: None, flags: flags as i32, source })
+        (libc::SYS_io_submit, &[_, count, list_address, ..]) => {
+            SystemCall::IoSubmit(Submission { list_address, count, width })
         }
         (libc::SYS_io_destroy | libc::SYS_io_uring_enter | libc::SYS_execve | libc::SYS_execveat, _) => {
             SystemCall::OnRing
         }
         (libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range, _) => SystemCall::Splice,
-        (libc::SYS_ftruncate, &[descriptor, ..]) => SystemCall::Truncate { descriptor: descriptor as u32 },
+        (libc::SYS_ftruncate, &[descriptor, size, ..]) => {
+            SystemCall::Truncate { descriptor: descriptor as u32, size }
+        }
         (libc::SYS_fcntl, &[_, command, ..]) if command as i32 == libc::F_SETLKW => {
             SystemCall::AwaitProcessLock
         }
@@ -334,7 +368,7 @@ fn parse_call(line: &str) -> Option<SystemCall> {
             SystemCall::OnDescriptor
         }
         _ => SystemCall::Other,
-    })
+    }
 }
 
 fn run_time(thread: u32) -> Option<Duration> {
@@ -360,6 +394,6 @@ fn read_whole(thread: u32, file: &str) -> Option<String> {
 /// The start of one of the thread's files.
 fn read(thread: u32, file: &str) -> io::Result<String> {
     let mut text = [0; 512];
-    let length = File::open(format!("/proc/{thread}/{file}"))?.read(&mut text)?;
+    let length = open_proc(thread, file)?.read(&mut text)?;
     Ok(String::from_utf8_lossy(&text[..length]).into())
 }

@@ -12,6 +12,8 @@ use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::caller::{self, SystemCall};
+use super::compat::Width;
+use super::inspections::open_proc;
 use super::segments::Segments;
 
 const MAX_BLOCKS: u64 = 4096;
@@ -38,7 +40,15 @@ pub struct CallerWrite {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
     Buffer { address: u64, length: u64 },
-    Vector { address: u64, count: u64 },
+    Vector { address: u64, count: u64, width: Width },
+}
+
+/// The arguments of `io_submit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Submission {
+    pub list_address: u64,
+    pub count: u64,
+    pub width: Width,
 }
 
 /// The start of `struct iocb`.
@@ -61,12 +71,12 @@ impl ControlBlock {
     const READ_VECTOR: u16 = 7;
     const WRITE_VECTOR: u16 = 8;
 
-    fn transfer(self, is_write: bool) -> Option<CallerWrite> {
+    fn transfer(self, is_write: bool, width: Width) -> Option<CallerWrite> {
         let Self { flags, descriptor, address, length, offset, .. } = self;
         let source = match (self.opcode, is_write) {
             (Self::READ, false) | (Self::WRITE, true) => Source::Buffer { address, length },
             (Self::READ_VECTOR, false) | (Self::WRITE_VECTOR, true) => {
-                Source::Vector { address, count: length }
+                Source::Vector { address, count: length, width }
             }
             _ => return None,
         };
@@ -98,7 +108,9 @@ impl RingEntry {
         let (address, length) = (self.address, self.length.into());
         let source = match self.opcode {
             opcode if Self::WRITES.contains(&opcode) => Source::Buffer { address, length },
-            opcode if Self::VECTOR_WRITES.contains(&opcode) => Source::Vector { address, count: length },
+            opcode if Self::VECTOR_WRITES.contains(&opcode) => {
+                Source::Vector { address, count: length, width: Width::Bits64 }
+            }
             _ => return None,
         };
         let descriptor = (self.options & Self::FIXED_FILE == 0).then_some(self.descriptor);
@@ -127,25 +139,15 @@ impl CallerMemory {
     }
 
     fn file(&self) -> io::Result<&File> {
-        let file = self.memory.get_or_init(|| File::open(format!("/proc/{}/mem", self.thread)).ok());
+        let file = self.memory.get_or_init(|| open_proc(self.thread, "mem").ok());
         file.as_ref().ok_or(io::ErrorKind::PermissionDenied.into())
     }
 
-    /// The writes of a call to `io_submit` that has not returned.
-    pub fn submitted(&self, list_address: u64, count: u64) -> io::Result<Vec<CallerWrite>> {
-        self.submitted_transfers(list_address, count, true)
-    }
-
-    /// The same, for its reads unless `is_write`.
-    pub fn submitted_transfers(
-        &self,
-        list_address: u64,
-        count: u64,
-        is_write: bool,
-    ) -> io::Result<Vec<CallerWrite>> {
+    /// The writes, or else the reads, of a call to `io_submit` that has not returned.
+    pub fn submitted(&self, call: Submission, is_write: bool) -> io::Result<Vec<CallerWrite>> {
         let mut writes = Vec::new();
-        for address in self.array::<usize>(list_address, count.min(MAX_BLOCKS))? {
-            writes.extend(self.array::<ControlBlock>(address as u64, 1)?[0].transfer(is_write));
+        for address in self.words(call.list_address, call.count.min(MAX_BLOCKS), call.width)? {
+            writes.extend(self.array::<ControlBlock>(address, 1)?[0].transfer(is_write, call.width));
         }
         Ok(writes)
     }
@@ -183,7 +185,7 @@ impl CallerMemory {
     /// Offers each line of `/proc/PID/maps`, until one is wanted. `None` if that cannot be done, or the thread has ended and
     /// shows no line. Each line has a path of any length, so a caller can make the file larger than the host's memory.
     fn any_mapping(&self, mut is_wanted: impl FnMut(&str) -> bool) -> Option<bool> {
-        let mut maps = BufReader::new(File::open(format!("/proc/{}/maps", self.thread)).ok()?);
+        let mut maps = BufReader::new(open_proc(self.thread, "maps").ok()?);
         let (mut line, mut outcome) = (Vec::new(), None);
         while outcome != Some(true)
             && maps.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line).ok()? > 0
@@ -293,7 +295,17 @@ impl CallerMemory {
     fn parts(&self, source: Source) -> io::Result<Vec<[u64; 2]>> {
         match source {
             Source::Buffer { address, length } => Ok(vec![[address, length]]),
-            Source::Vector { address, count } => self.array(address, count.min(libc::UIO_MAXIOV as u64)),
+            Source::Vector { address, count, width } => {
+                let words = self.words(address, 2 * count.min(libc::UIO_MAXIOV as u64), width)?;
+                Ok(words.as_chunks().0.to_vec())
+            }
+        }
+    }
+
+    fn words(&self, address: u64, count: u64, width: Width) -> io::Result<Vec<u64>> {
+        match width {
+            Width::Bits32 => Ok(self.array::<u32>(address, count)?.into_iter().map(u64::from).collect()),
+            Width::Bits64 => self.array(address, count),
         }
     }
 

@@ -8,6 +8,8 @@
 //! before its system call can be seen. Only a limited number are prolonged like that, since a user can starve her own
 //! threads.
 
+use std::cell::Cell;
+use std::fs::File;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -24,6 +26,20 @@ const IN_ALL: Limits = Limits { unfinished: 2048, prolonged: 512, overdue: 256 }
 /// A thread that waits for a core can hold the lock on its process's memory. That looks like a page that never arrives,
 /// so an inspection may stay blocked for this long while such a thread exists.
 const MAX_SECONDS_BEHIND_SIBLINGS: u32 = 10;
+
+thread_local! {
+    /// This thread could not open a file of `/proc` for lack of descriptors or memory.
+    static IS_BLIND: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Opens one of a thread's files. A failure that says nothing about that thread voids the inspection in progress.
+pub fn open_proc(thread: u32, file: &str) -> std::io::Result<File> {
+    File::open(format!("/proc/{thread}/{file}")).inspect_err(|error| {
+        if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) {
+            IS_BLIND.set(true);
+        }
+    })
+}
 
 struct Limits {
     unfinished: usize,
@@ -55,7 +71,7 @@ impl Inspections {
         self.run(InHeader { uid: user, ..InHeader::default() }, work)
     }
 
-    /// Inspects the caller of a request. Returns `None` if `inspect` does, if it is given up, or if it may not start.
+    /// Inspects the caller of a request. Returns `None` if `inspect` does, if it is given up or void, or if it may not start.
     pub fn run<T: Send + 'static>(
         &self,
         request: InHeader,
@@ -70,7 +86,10 @@ impl Inspections {
                     && caller::has_runnable_sibling(request.pid));
             may_end && self.prolong(&inspection)
         };
-        let outcome = with_extensible_deadline(move || (inspect(), drop(unfinished)).0, extend);
+        let outcome = with_extensible_deadline(
+            move || (inspect().filter(|_| !IS_BLIND.get()), drop(unfinished)).0,
+            extend,
+        );
         inspection.is_overdue.store(outcome.is_none(), Relaxed);
         outcome.flatten()
     }

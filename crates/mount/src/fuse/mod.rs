@@ -4,10 +4,12 @@ pub mod abi;
 mod block_mount;
 pub mod caller;
 pub mod caller_memory;
+mod compat;
 mod deadline;
 mod device;
 pub mod file_leases;
 mod inspections;
+mod kills;
 mod mapped_nodes;
 mod mount_point;
 pub mod own_calls;
@@ -29,7 +31,8 @@ pub use deadline::{until_blocked, with_deadline, with_extensible_deadline};
 pub use device::{
     Device, MAX_DATA_BYTES, MAX_PARTIAL_PAGES, MAX_REQUEST_BYTES, Negotiated, is_linux_at_least, wanted_pages,
 };
-pub use inspections::Inspections;
+pub use inspections::{Inspections, open_proc};
+pub use kills::Kills;
 pub use mapped_nodes::{MappedNodes, drop_usable_pages};
 pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPES, MountPoint, Mounted, check_device};
 pub use probe::SharedMappings;

@@ -1,6 +1,8 @@
 //! The buffers of a caller's read or write: how the kernel divides them among requests, and what they hold.
 
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use rustix::io::{Errno, Result};
 use rustix::param::page_size;
@@ -56,12 +58,10 @@ impl Segments {
 
     /// Copies the bytes after the first `skipped`, up to the first address that the caller could not read itself. This waits
     /// for the caller's pages, so call it only in an inspection.
-    pub fn copy(&self, mut skipped: u64, into: &mut [u8]) -> Result<usize> {
-        let remote = Vec::from_iter(self.segments.iter().filter_map(|&[address, length]| {
-            let start = skipped.min(length);
-            skipped -= start;
-            let iov_base = std::ptr::without_provenance_mut(address.wrapping_add(start) as usize);
-            (start < length).then_some(libc::iovec { iov_base, iov_len: (length - start) as usize })
+    pub fn copy(&self, skipped: u64, into: &mut [u8]) -> Result<usize> {
+        let remote = Vec::from_iter(self.after(skipped).map(|[address, length]| libc::iovec {
+            iov_base: std::ptr::without_provenance_mut(address as usize),
+            iov_len: length as usize,
         }));
         let local = libc::iovec { iov_base: into.as_mut_ptr().cast(), iov_len: into.len() };
         // SAFETY: the kernel writes only to `into`, and checks the other addresses.
@@ -71,6 +71,22 @@ impl Segments {
         usize::try_from(copied).or_else(|_| match std::io::Error::last_os_error().raw_os_error() {
             Some(libc::EFAULT) => Ok(0),
             _ => Err(Errno::IO),
+        })
+    }
+
+    /// Replaces the bytes after the first `skipped`, through the caller's `/proc/PID/mem`. Call it only in an inspection.
+    pub fn replace(&self, memory: &File, skipped: u64, mut bytes: &[u8]) -> std::io::Result<()> {
+        self.after(skipped).try_for_each(|[address, length]| {
+            let piece = bytes.split_off(..bytes.len().min(length as usize)).unwrap_or_default();
+            memory.write_all_at(piece, address)
+        })
+    }
+
+    fn after(&self, mut skipped: u64) -> impl Iterator<Item = [u64; 2]> {
+        self.segments.iter().filter_map(move |&[address, length]| {
+            let start = skipped.min(length);
+            skipped -= start;
+            (start < length).then_some([address.wrapping_add(start), length - start])
         })
     }
 }

@@ -23,6 +23,8 @@ use super::{Device, Request, caller};
 pub const SLOT_COUNT: usize = 4096;
 /// Enough for the whole of every request that may be repeated. The longest has one name of 255 bytes.
 const SLOT_BYTES: usize = 512;
+/// The last byte of the header's padding, which the kernel zeroes.
+const RECEIVED_MARK: usize = size_of::<InHeader>() - 1;
 // The only `IOCTL` that changes anything must never be repeated, and is not, because no slot holds all of it.
 const _: () = assert!(crate::snapshots::BUFFER_BYTES > SLOT_BYTES);
 
@@ -107,6 +109,16 @@ impl Slot {
     pub fn watch(&self) -> SlotWatch {
         let earlier = Request::parse(self.bytes).map_or(0, |request| request.header.unique);
         SlotWatch { index: self.index, address: self.bytes.as_ptr().expose_provenance(), earlier }
+    }
+
+    /// Call once the whole request has been received.
+    pub fn mark_received(&mut self) {
+        self.bytes[RECEIVED_MARK] = 1;
+    }
+
+    /// The start of a request that was not received in full. If a kill cut its copy short, the kernel has failed it.
+    pub fn partly_received(&self) -> Option<Request<'_>> {
+        Request::parse(self.bytes).ok().filter(|_| self.bytes[RECEIVED_MARK] == 0)
     }
 
     /// The start of the slot's request, if its caller still waits for a reply. See [`Device::reclaim`].

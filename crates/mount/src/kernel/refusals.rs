@@ -15,7 +15,19 @@ const MAX_REFUSALS: usize = 1024;
 pub enum Place {
     AtSize,
     AtPassedSize,
+    /// A part's length or more past the size, where the later parts of an append lie.
+    PastSize,
     Elsewhere,
+}
+
+/// What the descriptor's flags say of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Descriptor {
+    Plain,
+    /// It has `O_APPEND`.
+    Appends,
+    /// The same, on a kernel that has no `RWF_NOAPPEND`.
+    OnlyAppends,
 }
 
 /// What a write has in common with a refused one.
@@ -27,12 +39,22 @@ pub enum Repetition {
 }
 
 /// `seen` is what the caller's system call shows. [`WriteKind::Unknown`] is refused, unless the file ends at its offset.
-pub fn decide(place: Place, seen: WriteKind, repetition: Repetition) -> WriteKind {
-    match (place, seen, repetition) {
-        (Place::Elsewhere, _, _) => WriteKind::Offset,
-        (Place::AtPassedSize, WriteKind::Unknown, Repetition::AtSameOffset) => WriteKind::Offset,
-        (_, WriteKind::Unknown, Repetition::AtInventedSize) => WriteKind::Append,
-        (_, seen, _) => seen,
+///
+/// With `O_APPEND`, a write goes to its offset only on evidence of `RWF_NOAPPEND`: the flag was seen, the write has come again at
+/// the same offset after a refusal, or nothing suggests an append and no part of one can have that offset.
+pub fn decide(descriptor: Descriptor, place: Place, seen: WriteKind, repetition: Repetition) -> WriteKind {
+    use Place::{AtPassedSize, AtSize, Elsewhere, PastSize};
+    use WriteKind::{Append, Offset, Unknown};
+    match (descriptor, place, seen, repetition) {
+        (Descriptor::OnlyAppends, PastSize, ..) => Unknown,
+        (Descriptor::OnlyAppends, ..) | (_, AtSize | AtPassedSize, Append, _) => Append,
+        (_, _, Offset, _) | (Descriptor::Plain, PastSize | Elsewhere, ..) | (_, Elsewhere, Unknown, _) => {
+            Offset
+        }
+        (_, PastSize, Append, _) => Unknown,
+        (_, AtPassedSize | PastSize | Elsewhere, _, Repetition::AtSameOffset) => Offset,
+        (_, AtSize | AtPassedSize, _, Repetition::AtInventedSize) => Append,
+        _ => Unknown,
     }
 }
 
@@ -91,7 +113,31 @@ mod tests {
             (Place::AtPassedSize, Unknown, Repetition::None, Unknown),
             (Place::AtPassedSize, Unknown, Repetition::AtSameOffset, Offset),
         ] {
-            assert_eq!(decide(place, seen, repetition), decided, "{place:?}, {seen:?}, {repetition:?}");
+            assert_eq!(
+                decide(Descriptor::Plain, place, seen, repetition),
+                decided,
+                "{place:?}, {seen:?}, {repetition:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn with_o_append_a_write_goes_to_its_offset_only_on_evidence() {
+        use Descriptor::{Appends, OnlyAppends};
+        for case @ (descriptor, place, seen, repetition, decided) in [
+            (Appends, Place::AtSize, Append, Repetition::None, Append),
+            (Appends, Place::PastSize, Offset, Repetition::None, Offset),
+            (Appends, Place::PastSize, Append, Repetition::None, Unknown),
+            (Appends, Place::PastSize, Append, Repetition::AtSameOffset, Unknown),
+            (Appends, Place::PastSize, Unknown, Repetition::None, Unknown),
+            (Appends, Place::PastSize, Unknown, Repetition::AtSameOffset, Offset),
+            (Appends, Place::Elsewhere, Unknown, Repetition::None, Offset),
+            (Appends, Place::Elsewhere, Append, Repetition::None, Unknown),
+            (Appends, Place::Elsewhere, Append, Repetition::AtSameOffset, Offset),
+            (OnlyAppends, Place::Elsewhere, Append, Repetition::AtSameOffset, Append),
+            (OnlyAppends, Place::PastSize, Append, Repetition::AtSameOffset, Unknown),
+        ] {
+            assert_eq!(decide(descriptor, place, seen, repetition), decided, "{case:?}");
         }
     }
 }

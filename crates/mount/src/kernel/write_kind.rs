@@ -16,6 +16,7 @@ use catena_client::WriteKind;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
+use super::refusals::Descriptor;
 use crate::fuse::Inspections;
 use crate::fuse::abi::{InHeader, TransferIn};
 use crate::fuse::caller::{self, SystemCall};
@@ -55,7 +56,7 @@ impl Received<'_> {
 
     fn inspect(self, inspections: &Inspections) -> Option<WriteKind> {
         let (Self { header, caller_waits, .. }, without_bytes) = (self, self.without_bytes());
-        if self.has_o_append() && !*KERNEL_HAS_NOAPPEND {
+        if self.descriptor() == Descriptor::OnlyAppends {
             return Some(WriteKind::Append);
         }
         let call = match caller_waits.then(|| caller::system_call_if_prompt(header.pid)) {
@@ -90,6 +91,14 @@ impl Received<'_> {
         self.request.flags & libc::O_APPEND != 0
     }
 
+    pub fn descriptor(self) -> Descriptor {
+        match self.has_o_append() {
+            false => Descriptor::Plain,
+            true if *KERNEL_HAS_NOAPPEND => Descriptor::Appends,
+            true => Descriptor::OnlyAppends,
+        }
+    }
+
     fn is_append(self, write: &CallerWrite) -> bool {
         write.flags & libc::RWF_APPEND != 0 || (self.has_o_append() && write.flags & libc::RWF_NOAPPEND == 0)
     }
@@ -120,7 +129,7 @@ impl Received<'_> {
     fn queue(self, memory: &CallerMemory, call: SystemCall, caller_waits: bool) -> Vec<CallerWrite> {
         match call {
             _ if caller::is_io_uring_worker(self.header.pid) => memory.in_rings(),
-            SystemCall::IoSubmit { list_address, count } => memory.submitted(list_address, count).ok(),
+            SystemCall::IoSubmit(call) => memory.submitted(call, true).ok(),
             // A ring's write with `O_DIRECT` needs no worker.
             _ if caller_waits || caller::waits_in_asynchronous_write(self.header.pid) => memory.in_rings(),
             // The request may come from an `io_submit` that has returned, and an old entry may name the same buffer. An
@@ -133,7 +142,7 @@ impl Received<'_> {
         .unwrap_or_default()
     }
 
-    /// For the synchronous writes that are not found: those of `sendfile` and `splice`, of a 32-bit process, of a core dump,
+    /// For the synchronous writes that are not found: those of `sendfile` and `splice`, of a core dump,
     /// and those that come through another file system.
     ///
     /// A thread can make a ring's write on its way out of any call, and a ring need not show in its mappings. But only a

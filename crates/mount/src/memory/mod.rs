@@ -46,6 +46,7 @@ pub struct Memory {
     retries: Arc<Budget>,
     writes: Arc<Budget>,
     joined_writes: Arc<Budget>,
+    joined_reads: Arc<Budget>,
 }
 
 /// The bytes of a request that has been received and not yet served.
@@ -78,7 +79,7 @@ impl HeldRequest {
 }
 
 impl Memory {
-    /// Reads, writes and joined writes each get half of `bytes`. The client may keep `zero_copy_bytes` of what writes arrive in.
+    /// Reads, writes, joined reads and joined writes each get half of `bytes`. The client may keep `zero_copy_bytes` of what writes arrive in.
     pub fn new(bytes: usize, zero_copy_bytes: usize) -> Self {
         Self {
             buffers: RequestBuffers::new(zero_copy_bytes.saturating_add(SPARE_BUFFER_BYTES)),
@@ -87,12 +88,18 @@ impl Memory {
             retries: Budget::timed(MAX_DATA_BYTES.next_power_of_two()),
             writes: Budget::new(bytes / 2),
             joined_writes: Budget::new(bytes / 2),
+            joined_reads: Budget::new(bytes / 2),
         }
     }
 
     /// Memory in which to join the parts of a write. Later parts can hold all of the other writes' budget until they are joined.
     pub fn take_for_joining(&self, bytes: usize, call: &Call) -> Result<Credit> {
         self.joined_writes.take_with(bytes.next_power_of_two(), |_| check_interrupt(call))
+    }
+
+    /// Memory in which a read's bytes wait for its later parts. That can take any time, so no read waits for this memory.
+    pub fn try_take_for_later_parts(&self, bytes: usize) -> Option<Credit> {
+        self.joined_reads.try_take(bytes.next_power_of_two())
     }
 
     /// Keeps the first `length` bytes of `buffer`. Waits only if no temporary file can be written.

@@ -40,6 +40,8 @@ impl Region {
         let address = map.as_ptr().addr();
         let start = (address + HEADER_BYTES).next_multiple_of(HUGE_PAGE_BYTES) - address;
         let _ = map.advise_range(Advice::HugePage, start, MAX_DATA_BYTES);
+        // A page fault in the kernel's copy would fail the request if this process were being killed at that moment.
+        let _ = map.advise_range(Advice::PopulateWrite, start, HUGE_PAGE_BYTES);
         Ok(Self { map, start, resident_bytes: HUGE_PAGE_BYTES })
     }
 

@@ -3,21 +3,25 @@
 //! Only the arguments of a system call in progress are used. An io_uring entry may describe another call by now, and
 //! writing ahead from it could store bytes that nobody wrote.
 
+use std::cell::LazyCell;
+use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use catena_types::xxh3::xxh3_64;
-use rustix::io::{Errno, Result};
+use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
+use super::submission::{Activity, Submission};
 use super::{MAX_WAIT_FOR_CALLER, Part, PartLimits, SplitCalls};
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::caller_memory::{CallerMemory, CallerWrite, Source};
 use crate::fuse::segments::Segments;
-use crate::fuse::{Inspections, ThreadState, is_linux_at_least, with_deadline};
+use crate::fuse::{Inspections, is_linux_at_least, open_proc, with_deadline};
 
 /// Enough of a write's bytes to confirm which call it belongs to.
 pub const SAMPLE_BYTES: usize = 256;
@@ -29,15 +33,20 @@ pub struct CallId(u64);
 
 /// What a look at a request's caller has shown.
 pub enum Seen {
-    /// The request is its whole call, or the call cannot be seen.
+    /// The request is its whole call.
     Whole,
     Waiting(WaitingCall),
-    /// The request may be asynchronous, and the kernel has queued any further parts.
-    Submitted,
-    /// The same, but the caller is waiting for room in that queue.
-    QueueFull,
-    /// The same, but the caller is waiting for the next part's pages. A look ends with this only when its time is up.
-    Pinning,
+    NotFound(Submission),
+}
+
+/// What is known of a request before the look. The default is for a read.
+#[derive(Clone, Default)]
+pub struct Hints {
+    /// The first bytes of a write.
+    pub sample: Arc<[u8]>,
+    /// The kernel is sure to keep the caller until the answer.
+    pub caller_waits: bool,
+    pub may_be_append: bool,
 }
 
 /// A synchronous call that has several parts.
@@ -56,71 +65,65 @@ impl WaitingCall {
     pub fn copy(&self, offset: u64, into: &mut [u8]) -> Result<usize> {
         self.segments.copy(offset - self.bytes.start, into)
     }
+
+    /// Replaces what a read's buffers hold for `offset` and after. Call it only in an inspection.
+    pub fn replace(&self, memory: &File, offset: u64, bytes: &[u8]) -> Option<()> {
+        self.segments.replace(memory, offset - self.bytes.start, bytes).ok()
+    }
 }
 
 impl SplitCalls {
-    /// `sample` begins a write's bytes. `caller_waits` says that the kernel is sure to keep the caller until the answer.
-    pub fn look(
-        &self,
-        inspections: &Inspections,
-        part: Part,
-        sample: &[u8],
-        caller_waits: bool,
-    ) -> Result<Seen> {
+    pub fn look(&self, inspections: &Inspections, part: Part, hints: &Hints) -> Seen {
         let (thread, limits) = (part.header.pid, self.limits);
-        if part.is_write() && part.has_o_append() && limits.is_full(part.transfer.size) {
-            refuse_split_ring_append(inspections, part, sample)?;
-        }
-        if !caller_waits
-            && !is_synchronous(&part)
-            && !limits.is_full(part.transfer.size)
-            && self.busy_threads.lock().contains(&thread)
-            && is_runnable(thread)
-        {
-            // Finding that out again would delay each of its short requests by 20 ms.
-            return Ok(Seen::Submitted);
+        if !hints.caller_waits && !limits.is_full(part.transfer.size) && self.is_busy(&part) {
+            return Seen::NotFound(Submission::Busy);
         }
         // Any other request may be a part of an earlier, asynchronous call of its thread.
         if (is_synchronous(&part) || !limits.gathers(&part))
-            && self.glance(&part, |call| limits.may_split(call, &part)) == Some(false)
+            && let Some(Some(seen)) = self.glance(&part, |call| limits.judge(call, &part, hints))
         {
-            return Ok(Seen::Whole);
+            return seen;
         }
-        let (began, sample) = (Instant::now(), Arc::<[u8]>::from(sample));
-        loop {
-            let (sample, may_wait) = (sample.clone(), began.elapsed() < MAX_WAIT_FOR_CALLER);
-            match inspections.run(part.header, move || inspect(&part, &sample, limits, caller_waits)) {
-                Some((_, Seen::Pinning)) if may_wait => {}
+        let found = keep_trying(|| {
+            let (hints, caller_waits) = (hints.clone(), hints.caller_waits);
+            match inspections.run(part.header, move || inspect(&part, &hints, limits)) {
+                Some((_, Seen::NotFound(Submission::Pinning))) => None,
                 Some((call, seen)) => {
                     self.note_activity(thread, call);
-                    return Ok(seen);
+                    Some(seen)
                 }
-                // It may be in `execve`, where it cannot be inspected until this request has been answered.
-                None if !may_be_waiting(thread) => {
-                    return Ok(Seen::Submitted);
-                }
-                None if may_wait => {}
-                None => break,
+                // In `execve` it cannot be inspected until this request has been answered.
+                None if caller::has_left_program(thread) => Some(Seen::NotFound(Submission::Finished)),
+                None if caller_waits || is_synchronous(&part) || may_be_waiting(thread) => None,
+                None => Some(Seen::NotFound(Submission::Busy)),
             }
-            std::thread::sleep(POLL_INTERVAL.max(began.elapsed() / 20));
-        }
-        tracing::warn!(
-            thread,
-            "a call fails with EIO, because it may be split and its caller cannot be inspected"
-        );
-        Err(Errno::IO)
+        });
+        found.unwrap_or_else(|| {
+            tracing::warn!(thread, "a call fails with EIO, because it may be split, and the rest of it can be neither seen nor awaited");
+            Seen::NotFound(Submission::Pinning)
+        })
     }
 
-    /// Whether the request's caller is still in that call. `None` if it cannot be inspected.
+    /// Whether the caller is computing, as it was at the last look. Finding that out again would take 20 ms.
+    pub fn is_busy(&self, part: &Part) -> bool {
+        let thread = part.header.pid;
+        !is_synchronous(part) && self.busy_threads.lock().contains(&thread) && caller::is_runnable(thread)
+    }
+
+    /// Whether the request's caller is still in that call. `None` if it cannot be inspected for a long time.
     pub fn is_in_call(&self, inspections: &Inspections, part: &Part, id: CallId) -> Option<bool> {
         let thread = part.header.pid;
-        let is_it = move |call| identify(thread, call) == id;
-        self.glance(part, is_it)
-            .or_else(|| inspections.run(part.header, move || await_sleep(thread, || true).map(is_it)))
+        let is_it = move |call| Some(identify(thread, call)? == id);
+        keep_trying(|| {
+            let glanced = self.glance(part, is_it).flatten();
+            glanced
+                .or_else(|| inspections.run(part.header, move || is_it(await_sleep(thread, || true)?)))
+                .or_else(|| caller::has_left_program(thread).then_some(false))
+        })
     }
 
     /// Judges the caller's system call on this thread, if that is safe and the caller soon sleeps.
-    fn glance(&self, part: &Part, judge: impl FnOnce(SystemCall) -> bool) -> Option<bool> {
+    fn glance<T>(&self, part: &Part, judge: impl FnOnce(SystemCall) -> T) -> Option<T> {
         let look = || match caller::system_call_if_prompt(part.header.pid) {
             Poll::Ready(Some(call)) if call != SystemCall::Computing => Some(judge(call)),
             _ => None,
@@ -146,29 +149,40 @@ impl SplitCalls {
     }
 }
 
-/// An io_uring worker of an older kernel sends each part only after the answer to the one before. Its entry is too uncertain
-/// to write ahead from, but it is reason enough to refuse a record that other hosts' appends could break.
-fn refuse_split_ring_append(inspections: &Inspections, part: Part, sample: &[u8]) -> Result<()> {
-    let (thread, sample) = (part.header.pid, sample.to_vec());
-    let is_split = move || {
-        caller::is_io_uring_worker(thread).then(|| await_sleep(thread, || true))?;
-        let memory = caller::waits_in_synchronous_request(thread).then(|| CallerMemory::new(thread))?;
-        let fits =
-            |write: &CallerWrite| memory.is_to(write, part.header.node) && memory.holds(write, 0, &sample);
-        let lengths = memory.in_rings()?.into_iter().filter(fits).filter_map(|write| memory.length(&write));
-        Some(lengths.filter(|&length| length >= part.transfer.size.into()).min()? > part.transfer.size.into())
-    };
-    if inspections.run(part.header, is_split) == Some(true) { Err(Errno::MSGSIZE) } else { Ok(()) }
+fn keep_trying<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
+    let began = Instant::now();
+    loop {
+        let is_last = began.elapsed() >= MAX_WAIT_FOR_CALLER;
+        match attempt() {
+            None if !is_last => std::thread::sleep(POLL_INTERVAL.max(began.elapsed() / 20)),
+            outcome => return outcome,
+        }
+    }
 }
 
-fn is_runnable(thread: u32) -> bool {
-    ThreadState::of(format!("/proc/{thread}").as_ref()) == ThreadState::Runnable
+/// For an io_uring worker of an older kernel, which sends each part only after the answer to the one before. Its entry is too
+/// uncertain to write ahead from, but it is reason enough to refuse a record that other hosts' appends could break.
+fn shows_split_append(part: &Part, sample: &[u8], memory: &CallerMemory) -> bool {
+    let size = u64::from(part.transfer.size);
+    let fits = |write: &CallerWrite| memory.is_to(write, part.header.node) && memory.holds(write, 0, sample);
+    let is_split = |write| {
+        Some(memory.length(&write).filter(|&length| length >= size)? > size && is_append(part, &write))
+    };
+    let fitting = memory.in_rings().unwrap_or_default().into_iter().filter(fits);
+    fitting.filter_map(is_split).reduce(|all, it| all && it) == Some(true)
+}
+
+fn is_append(part: &Part, call: &CallerWrite) -> bool {
+    part.is_write()
+        && (call.flags & libc::RWF_APPEND != 0
+            || (part.has_o_append() && call.flags & libc::RWF_NOAPPEND == 0))
 }
 
 /// For a thread that could not be inspected. It may enter `execve` during this look, and so make the last step wait.
 fn may_be_waiting(thread: u32) -> bool {
-    !caller::is_between_programs(thread)
-        && (is_runnable(thread) || with_deadline(move || caller::may_await_answer(thread)) != Some(false))
+    let may_await_answer =
+        move || caller::waiting_function(thread).is_err() || caller::may_await_answer(thread);
+    caller::is_runnable(thread) || with_deadline(may_await_answer) != Some(false)
 }
 
 /// Such a request's caller cannot be in `execve`, so its system call can be read without an inspection's thread. Older
@@ -179,7 +193,28 @@ pub fn is_synchronous(part: &Part) -> bool {
 }
 
 impl PartLimits {
-    /// Judges a synchronous request by its call's arguments alone.
+    /// Judges a synchronous request by its call's arguments alone, if those are enough.
+    fn judge(self, call: SystemCall, part: &Part, hints: &Hints) -> Option<Seen> {
+        // An io_uring worker shows the call of the thread that started it.
+        let is_its_call = || match call {
+            SystemCall::Write(CallerWrite { source: Source::Buffer { length, .. }, .. })
+                if length == u64::from(part.transfer.size) =>
+            {
+                true
+            }
+            SystemCall::Write(_) | SystemCall::Splice => !caller::is_io_uring_worker(part.header.pid),
+            _ => false,
+        };
+        if self.may_split(call, part) {
+            None
+        } else if !part.is_write() || is_its_call() {
+            Some(Seen::Whole)
+        } else {
+            let needs_entry = hints.may_be_append && self.is_full(part.transfer.size);
+            (!needs_entry).then_some(Seen::NotFound(Submission::Hidden))
+        }
+    }
+
     fn may_split(self, call: SystemCall, part: &Part) -> bool {
         let size = u64::from(part.transfer.size);
         match arguments_of(call).map(|arguments| arguments.source) {
@@ -188,7 +223,7 @@ impl PartLimits {
                 count.saturating_mul(2).saturating_add(size / self.page.bytes() as u64)
                     >= self.max_pages as u64
             }
-            None => matches!(call, SystemCall::IoSubmit { .. }) && is_synchronous(part),
+            None => matches!(call, SystemCall::IoSubmit(_)) && is_synchronous(part),
         }
     }
 }
@@ -212,52 +247,55 @@ fn await_sleep(thread: u32, must_sleep: impl Fn() -> bool) -> Option<SystemCall>
         .unwrap_or(Some(SystemCall::Computing))
 }
 
-fn inspect(part: &Part, sample: &[u8], limits: PartLimits, caller_waits: bool) -> Option<(SystemCall, Seen)> {
+fn inspect(part: &Part, hints: &Hints, limits: PartLimits) -> Option<(SystemCall, Seen)> {
     let (thread, memory) = (part.header.pid, CallerMemory::new(part.header.pid));
-    let call = await_sleep(thread, || caller_waits || !memory.may_have_asynchronous_writes())?;
-    if matches!(call, SystemCall::IoSubmit { .. } | SystemCall::OnRing)
-        && !is_synchronous(part)
-        && let Some(seen) = unfinished_submission(part, caller_waits)
-    {
-        return Some((call, seen));
-    }
+    let call = await_sleep(thread, || hints.caller_waits || !memory.may_have_asynchronous_writes())?;
+    let (is_worker, is_direct) =
+        (caller::is_io_uring_worker(thread), part.transfer.flags & libc::O_DIRECT != 0);
+    let submits = is_worker || matches!(call, SystemCall::IoSubmit(_) | SystemCall::OnRing);
+    let activity = LazyCell::new(|| match call {
+        _ if is_synchronous(part) => Activity::AwaitsAnswer { is_transfer: true },
+        SystemCall::Computing => Activity::Computing,
+        _ => Activity::of(thread, submits && is_direct),
+    });
+    let transfers = || *activity == Activity::AwaitsAnswer { is_transfer: true };
     let candidates = match call {
-        SystemCall::IoSubmit { list_address, count } if is_synchronous(part) => {
-            memory.submitted_transfers(list_address, count, part.is_write()).unwrap_or_default()
+        _ if is_worker => Vec::new(),
+        SystemCall::IoSubmit(call) if !is_direct && transfers() => {
+            memory.submitted(call, part.is_write()).unwrap_or_default()
         }
         SystemCall::Write(_) if !part.is_write() => Vec::new(),
         SystemCall::Read { .. } if part.is_write() => Vec::new(),
         _ => Vec::from_iter(arguments_of(call)),
     };
-    let fitting = Vec::from_iter(candidates.iter().filter_map(|it| fit(part, sample, it, &memory, limits)));
-    let seen = match <[_; 1]>::try_from(fitting) {
+    let is_its_request = || {
+        is_synchronous(part) || (hints.caller_waits && transfers()) || !memory.may_have_asynchronous_writes()
+    };
+    let fitting = candidates.iter().filter_map(|candidate| {
+        // Another thread may have closed or replaced the descriptor, and the call then goes on without it.
+        let position = caller::position_in(thread, candidate.descriptor?, part.header.node);
+        (position.is_some() || (!submits && is_its_request())).then_some(())?;
+        fit(part, &hints.sample, candidate, position, &memory, limits)
+    });
+    let seen = match <[_; 1]>::try_from(Vec::from_iter(fitting)) {
         Ok([(bytes, ..)]) if bytes == part.bytes() => Seen::Whole,
-        Ok([(bytes, is_append, segments)]) if !caller::is_io_uring_worker(thread) => {
-            Seen::Waiting(WaitingCall {
-                id: identify(thread, call),
-                bytes,
-                is_append,
-                segments: Arc::new(segments),
-            })
+        Ok([(bytes, is_append, segments)]) => Seen::Waiting(WaitingCall {
+            id: identify(thread, call)?,
+            bytes,
+            is_append,
+            segments: Arc::new(segments),
+        }),
+        _ if is_worker
+            && hints.may_be_append
+            && !is_direct
+            && transfers()
+            && shows_split_append(part, &hints.sample, &memory) =>
+        {
+            Seen::NotFound(Submission::AppendsPartByPart)
         }
-        _ if is_synchronous(part) => Seen::Whole,
-        _ => Seen::Submitted,
+        _ => Seen::NotFound(activity.submission(submits, hints.caller_waits)),
     };
     Some((call, seen))
-}
-
-/// For a thread in a call that submits requests: what it waits for, if that can come between two parts.
-fn unfinished_submission(part: &Part, caller_waits: bool) -> Option<Seen> {
-    let function = || std::fs::read_to_string(format!("/proc/{}/wchan", part.header.pid)).unwrap_or_default();
-    let first = function();
-    let waits_in = |words: &[&str]| words.iter().any(|word| first.contains(word));
-    // The function is "0" for a thread that has woken, but also if the kernel hides it.
-    let has_woken = first == "0" && (is_runnable(part.header.pid) || function() != "0");
-    let is_pinning = has_woken
-        || waits_in(&["folio", "page", "userfault"])
-        || (part.transfer.flags & libc::O_DIRECT != 0 && waits_in(&["request_wait_answer"]))
-        || (caller_waits && waits_in(&["rwsem", "gup"]));
-    if waits_in(&["fuse_get_req"]) { Some(Seen::QueueFull) } else { is_pinning.then_some(Seen::Pinning) }
 }
 
 /// If the kernel would make exactly this request for `call`: the call's offsets, whether it appends, and its buffers.
@@ -265,16 +303,22 @@ fn fit(
     part: &Part,
     sample: &[u8],
     call: &CallerWrite,
+    position: Option<u64>,
     memory: &CallerMemory,
     limits: PartLimits,
 ) -> Option<(Range<u64>, bool, Segments)> {
-    let position = caller::position_in(part.header.pid, call.descriptor?, part.header.node)?;
-    let is_append = part.is_write()
-        && (call.flags & libc::RWF_APPEND != 0
-            || (part.has_o_append() && call.flags & libc::RWF_NOAPPEND == 0));
-    let start = if is_append { part.transfer.offset } else { call.offset.unwrap_or(position) };
+    let (is_append, mut segments) = (is_append(part, call), memory.segments(call.source).ok()?);
+    let start_by_bytes = || {
+        let mut requests = segments.requests(limits.max_pages);
+        requests.retain(|it| {
+            it.end - it.start == u64::from(part.transfer.size) && memory.holds(call, it.start, sample)
+        });
+        let [request] = <[_; 1]>::try_from(requests).ok()?;
+        part.transfer.offset.checked_sub(request.start)
+    };
+    let start =
+        if is_append { part.transfer.offset } else { call.offset.or(position).or_else(start_by_bytes)? };
     let in_call = part.bytes().start.checked_sub(start)?..part.bytes().end - start;
-    let mut segments = memory.segments(call.source).ok()?;
     if part.is_write() && in_call.end < segments.length() {
         segments.truncate(max_file_bytes(part.header.pid)?.saturating_sub(start));
     }
@@ -286,20 +330,26 @@ fn fit(
 
 /// The kernel ends a write at its caller's `RLIMIT_FSIZE`.
 fn max_file_bytes(thread: u32) -> Option<u64> {
-    let limits = std::fs::read_to_string(format!("/proc/{thread}/limits")).ok()?;
+    let limits = open_proc(thread, "limits").and_then(io::read_to_string).ok()?;
     Some(limits.split_once("Max file size")?.1.split_whitespace().next()?.parse().unwrap_or(u64::MAX))
 }
 
 /// The thread's count of finished reads and writes tells a call from a repetition with the same arguments.
-fn identify(thread: u32, call: SystemCall) -> CallId {
-    let counters = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/io")).unwrap_or_default();
+fn identify(thread: u32, call: SystemCall) -> Option<CallId> {
+    let counters = match open_proc(thread, &format!("task/{thread}/io")).and_then(io::read_to_string) {
+        // A kernel can be built without them.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+        counters => counters.ok()?,
+    };
     let counts =
         counters.lines().filter_map(|line| line.strip_prefix("sysc")?.split_once(' ')?.1.parse::<u64>().ok());
     let [address, length] = match (call, arguments_of(call).map(|arguments| arguments.source)) {
-        (_, Some(Source::Buffer { address, length: count } | Source::Vector { address, count }))
-        | (SystemCall::IoSubmit { list_address: address, count }, _) => [address, count],
+        (_, Some(Source::Buffer { address, length: count } | Source::Vector { address, count, .. })) => {
+            [address, count]
+        }
+        (SystemCall::IoSubmit(call), _) => [call.list_address, call.count],
         _ => [0, 0],
     };
     let offset = arguments_of(call).and_then(|arguments| arguments.offset).unwrap_or(u64::MAX);
-    CallId(xxh3_64([address, length, offset, counts.sum()].as_bytes()))
+    Some(CallId(xxh3_64([address, length, offset, counts.sum()].as_bytes())))
 }

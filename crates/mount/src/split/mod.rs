@@ -7,32 +7,38 @@
 //! - A synchronous call sends its next part only after the answer. A write's further bytes come from the caller's memory, and
 //!   a read's are kept for it. [`progress`] remembers how far such a call has been served.
 //! - An asynchronous call sends all its parts at once. The first gathers the others from the [`queue`].
+//! - If neither works, [`unfinished`] remembers a write for the parts that may follow. [`plan`] decides what becomes of each.
 //!
 //! Invariants:
 //! - No part of a write is answered before its bytes have been written.
 //! - Bytes that were read ahead go only to the call for which they were read.
 //! - No lease is kept between two parts.
 
+pub mod answers;
 pub mod callers;
 mod glances;
+pub mod plan;
 pub mod progress;
 pub mod queue;
 pub mod steps;
+pub mod submission;
+pub mod unfinished;
 
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use catena_types::PageSize;
 use parking_lot::Mutex;
 
+use self::answers::Answers;
 use self::glances::Glances;
 use self::progress::ProgressTable;
 use self::queue::Queue;
+use self::unfinished::UnfinishedWrites;
 use crate::fuse::abi::{InHeader, READ_LOCKOWNER, TransferIn, WRITE_CACHE, opcode};
-use crate::fuse::{Device, MAX_DATA_BYTES, MAX_PARTIAL_PAGES, Request};
+use crate::fuse::{Device, Kills, MAX_DATA_BYTES, MAX_PARTIAL_PAGES, Request};
 use crate::kernel::records::Records;
 
 /// A call fails if its caller withholds the rest of it for this long, where others may be waiting.
@@ -43,8 +49,9 @@ pub struct SplitCalls {
     pub limits: PartLimits,
     pub progress: ProgressTable,
     pub queue: Queue,
-    /// A handover is waiting for [`Self::delays_handover`] to end.
-    pub is_quiescing: AtomicBool,
+    pub unfinished: UnfinishedWrites,
+    pub answers: Answers,
+    pub kills: Kills,
     /// The threads that were last seen to compute while their request was in flight.
     busy_threads: Mutex<HashSet<u32>>,
     glances: Arc<Glances>,
@@ -57,22 +64,53 @@ impl SplitCalls {
             limits,
             progress: ProgressTable::restore(records)?,
             queue: Queue::new(limits),
-            is_quiescing: AtomicBool::new(false),
+            unfinished: UnfinishedWrites::restore(records)?,
+            answers: Answers::restore(records, |request| device.reclaim(request))?,
+            kills: Kills::default(),
             busy_threads: Mutex::default(),
             glances: Glances::new(device.clone()),
         })
     }
 
-    /// A write that gathers its parts needs requests to be received. And the previous release would append the remaining
-    /// parts of a record a second time.
+    /// A write that gathers its parts needs requests to be received.
     pub fn delays_handover(&self) -> bool {
-        self.queue.has_ungathered_write() || self.progress.has_append()
+        self.queue.has_ungathered_write()
+    }
+
+    /// Call for each part that a predecessor has left unanswered, before any request is served.
+    pub fn inherit(&self, part: Part) {
+        if !part.is_write() {
+            self.queue.keep_place(part);
+        } else if self.progress.before(&part).is_none() && self.progress.decided_for(&part).is_none() {
+            self.fail_later_parts(&part);
+        }
+    }
+
+    /// The same, for a write that the kernel has failed, because the predecessor died while it received it.
+    pub fn inherit_failed(&self, write: Part) {
+        match self.progress.before(&write) {
+            Some(progress) => self.progress.cut_short(progress),
+            None => self.fail_later_parts(&write),
+        }
+    }
+
+    fn fail_later_parts(&self, write: &Part) {
+        if self.limits.may_go_on(write.transfer.size) && !callers::is_synchronous(write) {
+            self.unfinished.note(write, Some(unfinished::Fate::Failed));
+        }
+    }
+
+    /// Call once a read or a write has been answered.
+    pub fn forget(&self, request: InHeader) {
+        self.progress.forget_if_finished(request);
+        self.answers.forget(request.unique);
     }
 
     /// Forgets the calls through a handle that has been released.
     pub fn release(&self, handle: u64) {
         self.progress.release(handle);
         self.queue.release(handle);
+        self.unfinished.forget(handle);
     }
 }
 
@@ -127,6 +165,11 @@ impl PartLimits {
     pub fn may_go_on(self, size: u32) -> bool {
         let in_whole_pages = self.max_pages.saturating_sub(MAX_PARTIAL_PAGES) * self.page.bytes();
         size as usize >= in_whole_pages.max(self.max_pages).min(MAX_DATA_BYTES)
+    }
+
+    /// Whether `bytes` is long enough for a request after which a call goes on.
+    pub fn holds_a_part(self, bytes: Range<u64>) -> bool {
+        self.may_go_on(bytes.end.saturating_sub(bytes.start).try_into().unwrap_or(u32::MAX))
     }
 
     /// Whether a call with a single buffer can.

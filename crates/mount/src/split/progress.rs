@@ -9,11 +9,12 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Part;
 use super::callers::{CallId, WaitingCall};
 use super::steps::StepReader;
+use crate::fuse::abi::InHeader;
 use crate::kernel::records::{Records, SPLIT_CALL, Saved};
 
 /// One call, between two of its parts.
@@ -27,6 +28,16 @@ pub struct Progress {
     next: u64,
     pub written: u64,
     pub end: u64,
+    /// The request whose answer takes the caller to `next`. Release 0.2.0 ends its records before this field.
+    #[serde(deserialize_with = "or_default")]
+    answered: u64,
+    /// An append was stored, and yet the kernel returns a short count. Its caller must not append the rest a second time.
+    #[serde(deserialize_with = "or_default")]
+    is_miscounted: bool,
+}
+
+fn or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(rest: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl Progress {
@@ -44,6 +55,8 @@ impl Progress {
             next,
             written: next,
             end: call.bytes.end,
+            answered: 0,
+            is_miscounted: false,
         }
     }
 }
@@ -53,6 +66,8 @@ pub struct ProgressTable {
     calls: Mutex<HashMap<u32, Entry>>,
     /// Spares the other requests the lock.
     has_any: AtomicBool,
+    /// The calls that an earlier process began to serve.
+    inherited: Vec<CallId>,
     records: Records,
 }
 
@@ -70,6 +85,7 @@ impl ProgressTable {
             records.inherit(SPLIT_CALL).map(|found| found.map(entry)).collect::<Result<_, _>>()?;
         Ok(Self {
             has_any: AtomicBool::new(!calls.is_empty()),
+            inherited: calls.values().map(|entry| entry.progress.call).collect(),
             calls: Mutex::new(calls),
             records: records.clone(),
         })
@@ -77,30 +93,43 @@ impl ProgressTable {
 
     /// The call whose next part would be like this request. That call may have ended early, and this be a new one.
     pub fn before(&self, part: &Part) -> Option<Progress> {
-        let progress = self.has_any.load(SeqCst).then(|| self.calls.lock())?.get(&part.header.pid)?.progress;
         let Range { start, end } = part.bytes();
-        (progress.handle == part.transfer.handle && progress.next == start && end <= progress.end)
-            .then_some(progress)
+        self.of_caller(part).filter(|progress| progress.next == start && end <= progress.end)
+    }
+
+    /// The call whose answer to this very request was decided, and may not have been sent.
+    pub fn decided_for(&self, part: &Part) -> Option<Progress> {
+        self.of_caller(part).filter(|progress| progress.answered == part.header.unique)
+    }
+
+    fn of_caller(&self, part: &Part) -> Option<Progress> {
+        let progress = self.has_any.load(SeqCst).then(|| self.calls.lock())?.get(&part.header.pid)?.progress;
+        (progress.handle == part.transfer.handle).then_some(progress)
+    }
+
+    pub fn is_inherited(&self, call: CallId) -> bool {
+        self.inherited.contains(&call)
     }
 
     pub fn take_reader(&self, progress: &Progress) -> Option<StepReader> {
         self.calls.lock().get_mut(&progress.thread)?.reader.take()
     }
 
-    /// Call before the answer that takes the caller to `next`.
-    pub fn advance(&self, progress: Progress, next: u64, reader: Option<StepReader>) {
-        let progress = Progress { next, ..progress };
+    /// Call before the answer to `part`, which takes the caller to `next`.
+    pub fn advance(&self, progress: Progress, part: &Part, next: u64, reader: Option<StepReader>) {
+        self.save(Progress { next, answered: part.header.unique, ..progress }, reader);
+    }
+
+    fn save(&self, progress: Progress, reader: Option<StepReader>) {
         self.change(|calls| {
             let earlier = calls.remove(&progress.thread);
             if earlier.is_none() && calls.len().is_power_of_two() {
                 // A caller that is killed between two parts leaves its entry.
                 calls.retain(|&thread, _| !is_gone(thread));
             }
-            if next < progress.end {
-                let mut saved = earlier.map(|entry| entry.saved).unwrap_or_default();
-                self.records.save(&mut saved, SPLIT_CALL, &progress);
-                calls.insert(progress.thread, Entry { progress, reader, saved });
-            }
+            let mut saved = earlier.map(|entry| entry.saved).unwrap_or_default();
+            self.records.save(&mut saved, SPLIT_CALL, &progress);
+            calls.insert(progress.thread, Entry { progress, reader, saved });
         });
     }
 
@@ -108,8 +137,31 @@ impl ProgressTable {
         self.change(|calls| drop(calls.remove(&progress.thread)));
     }
 
-    pub(super) fn has_append(&self) -> bool {
-        self.calls.lock().iter().any(|(&thread, entry)| entry.progress.is_append && !is_gone(thread))
+    /// Call when a later part of a write fails, although its bytes may have been written.
+    pub fn cut_short(&self, progress: Progress) {
+        if progress.is_append && progress.written > progress.next {
+            self.save(Progress { next: progress.end, answered: 0, is_miscounted: true, ..progress }, None);
+        } else {
+            self.end(&progress);
+        }
+    }
+
+    /// Whether this is its thread's first write after an append that was [cut short](Self::cut_short).
+    pub fn take_miscount(&self, write: &Part) -> bool {
+        self.of_caller(write).filter(|it| it.is_miscounted).inspect(|it| self.end(it)).is_some()
+    }
+
+    pub(super) fn forget_if_finished(&self, request: InHeader) {
+        let is_finished = |Entry { progress, .. }: &Entry| {
+            progress.answered == request.unique && progress.next >= progress.end
+        };
+        if self.has_any.load(SeqCst) {
+            self.change(|calls| {
+                if calls.get(&request.pid).is_some_and(is_finished) {
+                    calls.remove(&request.pid);
+                }
+            });
+        }
     }
 
     pub(super) fn release(&self, handle: u64) {

@@ -36,8 +36,6 @@ struct State {
     receivers: Vec<SlotWatch>,
     /// The handles through which a call has been gathered.
     gathering_handles: HashSet<u64>,
-    /// By handle: the last part so far of a write that was refused before the kernel had sent all of it.
-    refused: HashMap<u64, (Part, Errno)>,
 }
 
 struct Entry {
@@ -45,6 +43,8 @@ struct Entry {
     /// A write's request, once its thread waits.
     held: Option<Arc<HeldRequest>>,
     may_be_early: bool,
+    /// See [`Queue::keep_place`].
+    is_suspended: bool,
     stage: Stage,
 }
 
@@ -87,7 +87,7 @@ impl State {
     }
 
     fn insert(&mut self, part: Part, may_be_early: bool) {
-        let entry = Entry { part, held: None, may_be_early, stage: Stage::Unserved };
+        let entry = Entry { part, held: None, may_be_early, is_suspended: false, stage: Stage::Unserved };
         self.entries.entry(part.header.pid).or_default().push(entry);
     }
 }
@@ -131,18 +131,19 @@ impl Queue {
     pub fn add_later_part(&self, part: Part) -> Ticket<'_> {
         let mut state = self.state.lock();
         match state.entry(&part) {
-            Some(entry) => entry.may_be_early = true,
+            Some(entry) => (entry.may_be_early, entry.is_suspended) = (true, false),
             None => state.insert(part, true),
         }
         Ticket(self, part)
     }
 
-    /// Waits while an earlier part may still gather this one. `held` is a write's request.
+    /// Waits while an earlier part may still gather this one. `held` is a write's request. An interrupt ends the wait only once
+    /// the part before has been suspended, so that a handover suspends all parts of a read or none.
     pub fn await_turn(
         &self,
         part: &Part,
         held: Option<&Arc<HeldRequest>>,
-        may_wait: impl Fn() -> bool,
+        is_interrupted: impl Fn() -> bool,
     ) -> Turn {
         let mut state = self.state.lock();
         let Some(entry) = state.entry(part) else { return Turn::Lead };
@@ -156,13 +157,11 @@ impl Queue {
             self.changed.notify_all();
         }
         let turn = loop {
-            let has_leader = state.unserved(part).any(|earlier| self.is_followed_by(&earlier.part, part));
-            match state.entry(part).map(|entry| &entry.stage) {
-                Some(Stage::Served(outcome)) => break Turn::Served(outcome.clone()),
-                Some(Stage::Unserved) | None if !has_leader => {
-                    break self.lead_unless_refused(&mut state, part);
-                }
-                _ if !may_wait() => break Turn::Served(Err(Errno::INTR)),
+            let before = state.unserved(part).find(|earlier| self.is_followed_by(&earlier.part, part));
+            match (before.map(|it| it.is_suspended), state.entry(part).map(|entry| &entry.stage)) {
+                (_, Some(Stage::Served(outcome))) => break Turn::Served(outcome.clone()),
+                (None, Some(Stage::Unserved) | None) => break Turn::Lead,
+                (Some(true), _) if is_interrupted() => return Turn::Served(Err(Errno::INTR)),
                 _ => _ = self.changed.wait_for(&mut state, POLL_INTERVAL),
             }
         };
@@ -174,24 +173,16 @@ impl Queue {
         turn
     }
 
-    fn lead_unless_refused(&self, state: &mut State, part: &Part) -> Turn {
-        match state.refused.get_mut(&part.transfer.handle) {
-            Some((last, errno)) if self.is_followed_by(last, part) => {
-                *last = *part;
-                Turn::Served(Err(*errno))
-            }
-            _ => Turn::Lead,
-        }
-    }
-
-    /// Takes the parts after `leader`, in order. The kernel must have handed them all out.
-    pub fn gather(&self, leader: &Part) -> Vec<Follower<'_>> {
+    /// Takes the parts after `leader`, in order. The kernel must have handed them all out. `note_last` gets the last part
+    /// before any further one can have its turn.
+    pub fn gather(&self, leader: &Part, note_last: impl FnOnce(&Part)) -> Vec<Follower<'_>> {
         self.await_receivers.get().inspect(|wait| wait());
         let (mut state, mut last, mut followers) = (self.state.lock(), *leader, Vec::new());
         while let Some(next) = state.unserved(leader).find(|later| self.is_followed_by(&last, &later.part)) {
             (next.stage, last) = (Stage::Gathered, next.part);
             followers.push(Follower { queue: self, part: last, held: None, outcome: None });
         }
+        note_last(&last);
         state.gathering_handles.extend(followers.first().map(|_| leader.transfer.handle));
         // A write that can be neither kept nor spilled waits for memory, which these parts may be holding.
         let deadline = Instant::now() + MAX_WAIT_FOR_CALLER;
@@ -206,11 +197,14 @@ impl Queue {
         followers
     }
 
-    /// Has the parts that are yet to come after `last` fail.
-    pub fn refuse_after(&self, last: Part, errno: Errno) {
+    /// For a read that a handover has suspended, or that a predecessor has left. Its later parts are not served without it.
+    pub fn keep_place(&self, read: Part) {
         let mut state = self.state.lock();
-        state.gathering_handles.insert(last.transfer.handle);
-        state.refused.insert(last.transfer.handle, (last, errno));
+        if state.entry(&read).is_none() {
+            state.insert(read, true);
+        }
+        state.entry(&read).into_iter().for_each(|entry| entry.is_suspended = true);
+        self.changed.notify_all();
     }
 
     /// Lets the requests after this one go on without it.
@@ -231,9 +225,7 @@ impl Queue {
     }
 
     pub(super) fn release(&self, handle: u64) {
-        let mut state = self.state.lock();
-        state.gathering_handles.remove(&handle);
-        state.refused.remove(&handle);
+        self.state.lock().gathering_handles.remove(&handle);
     }
 }
 

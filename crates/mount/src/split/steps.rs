@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use catena_client::Credit;
 use catena_types::CHUNK_BYTES;
 use rustix::io::Result;
 
@@ -54,14 +55,21 @@ pub struct StepReader {
     /// What has yet to be fetched. It is empty once the end of the file has been met.
     unfetched: Range<u64>,
     ahead: Vec<Bytes>,
+    /// Where the first fetch ends, if that is past its part's last chunk, and the memory for keeping those bytes.
+    first_step: Option<(u64, Credit)>,
 }
 
 impl StepReader {
     pub fn new(call: Range<u64>) -> Self {
-        Self { unfetched: call, ahead: Vec::new() }
+        Self { unfetched: call, ahead: Vec::new(), first_step: None }
     }
 
-    /// The next `length` bytes, or fewer at the end. `fetch` is asked at most once, for less than a chunk more than that.
+    /// Has the first fetch go on to `end`, where a chunk or the call ends.
+    pub fn fetch_at_once(&mut self, end: u64, credit: Credit) {
+        self.first_step = Some((end, credit));
+    }
+
+    /// The next `length` bytes, or fewer at the end. `fetch` is asked at most once.
     pub fn take(
         &mut self,
         length: usize,
@@ -73,21 +81,32 @@ impl StepReader {
                 .saturating_add(missing)
                 .checked_next_multiple_of(CHUNK)
                 .unwrap_or(u64::MAX)
+                .max(self.first_step.as_ref().map_or(0, |&(end, _)| end))
                 .min(self.unfetched.end);
             let fetched = fetch(start..end)?;
             self.unfetched.start =
                 if length_of(&fetched) as u64 == end - start { end } else { self.unfetched.end };
             self.ahead.extend(fetched);
         }
-        let (mut taken, mut wanted) = (Vec::new(), length);
-        self.ahead.retain_mut(|bytes| {
-            let piece = bytes.split_to(wanted.min(bytes.len()));
-            wanted -= piece.len();
-            taken.extend((!piece.is_empty()).then_some(piece));
-            !bytes.is_empty()
-        });
-        Ok(taken)
+        Ok(take_front(&mut self.ahead, length))
     }
+
+    /// The bytes that have been fetched and not taken, and whether they are the call's last.
+    pub fn ahead(&self) -> (&[Bytes], bool) {
+        (&self.ahead, self.unfetched.is_empty())
+    }
+}
+
+/// Removes and returns the first `length` bytes, or all that there are.
+pub fn take_front(pieces: &mut Vec<Bytes>, mut length: usize) -> Vec<Bytes> {
+    let mut taken = Vec::new();
+    pieces.retain_mut(|bytes| {
+        let piece = bytes.split_to(length.min(bytes.len()));
+        length -= piece.len();
+        taken.extend((!piece.is_empty()).then_some(piece));
+        !bytes.is_empty()
+    });
+    taken
 }
 
 pub fn length_of(pieces: &[Bytes]) -> usize {
