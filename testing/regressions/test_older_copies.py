@@ -1,7 +1,5 @@
 """After a chain resumes from a copy that may be behind, bytes that may be old or missing give an error."""
 
-import errno
-import json
 import os
 import signal
 import time
@@ -24,68 +22,22 @@ from harness import (
     write_file,
 )
 from harness.lab import Lab
+from harness.older_copies import (
+    OTHERS,
+    do_all_chains_wait,
+    expect_contents,
+    expect_error,
+    fill_every_chain,
+    has_doubts,
+    is_io_error,
+    leave_storage_0_behind,
+    listed,
+    lose,
+    restore_the_table,
+    trust_older_copies,
+)
 
 OLD, NEW, LOST = b"A" * 4096, b"N" * 4096, b"B" * 1000
-OTHERS = ["storage-1", "storage-2"]
-
-
-def is_io_error(outcome: object) -> bool:
-    return isinstance(outcome, OSError) and outcome.errno == errno.EIO
-
-
-def expect_error(path: Path, offset: int = 0, length: int = -1) -> None:
-    found = attempt(read_file, path, offset, length)
-    expect(is_io_error(found), f"{path} reads {summary(found)}")
-
-
-def expect_contents(path: Path, data: bytes) -> None:
-    found = attempt(read_file, path, seconds=60)
-    expect(found == data, f"{path} reads {summary(found)}")
-
-
-def listed(lab: Lab, flaw: str) -> set[str]:
-    findings = json.loads(lab.admin("fsck", "--json", check=False).stdout)["findings"]
-    return {path for it in findings if it["flaw"] == flaw for path in [it["path"], *it["other_paths"]]}
-
-
-def has_doubts(lab: Lab) -> bool:
-    return any("catena accept" in warning for warning in lab.status()["warnings"])
-
-
-def trust_older_copies(lab: Lab) -> None:
-    def are_all_stranded() -> bool:
-        status = lab.status()
-        return (
-            sum(bool(chain["older_copies"]) for chain in status["unavailable"]) == status["chains"]["total"]
-        )
-
-    wait_until(are_all_stranded, "only older copies are up", 60)
-    lab.admin("trust", "--accept-data-loss")
-
-
-def fill_every_chain(lab: Lab) -> None:
-    """An older copy that holds no chunk of a chain cannot bring it back."""
-    lab.path(0, "filler").mkdir()
-    unused, count = set(range(lab.status()["chains"]["total"])), 0
-    while unused:
-        write_file(lab.path(0, f"filler/{(count := count + 1)}"), b"filler")
-        unused.discard(lab.chain(f"filler/{count}")["chain"])
-
-
-def leave_storage_0_behind(lab: Lab) -> None:
-    fill_every_chain(lab)
-    lab.kill("storage-0")
-    wait_until(lambda: not lab.status()["servers"][0]["targets"][0]["chains"], "it has left its chains")
-
-
-def lose(lab: Lab, writes: Callable[[], object]) -> None:
-    """Makes the writes while one server is down, destroys the other two, and trusts the first."""
-    leave_storage_0_behind(lab)
-    writes()
-    lab.kill(*OTHERS)
-    lab.each("wipe", *OTHERS)
-    lab.each("start", *lab.servers())
-    trust_older_copies(lab)
 
 
 def test_synced_appends_that_an_older_copy_lacks_give_an_error(lab: Lab) -> None:
@@ -241,15 +193,6 @@ def test_the_doubt_ends_when_the_newer_copies_return(lab: Lab) -> None:
     expect(eventually(lambda: not has_doubts(lab)), "the warning stays")
 
 
-def restore_the_table(lab: Lab, meanwhile: Callable[[], object], *options: str) -> None:
-    manager = [word for flag in ["--store", "--listen"] for word in [flag, lab.flag("manager-0", flag)]]
-    lab.do("wipe", "manager-0")
-    meanwhile()
-    source = ["--from", lab.scratch / "backup", "--credentials", lab.credentials("server")]
-    lab.catena("restore", "table", *source, *manager, *options)
-    lab.do("start", "manager-0")
-
-
 def test_a_table_that_is_restored_without_the_newer_copies_serves_nothing_old(lab: Lab) -> None:
     lab.up(cache_mib=0)
     for name in "file", "untouched":
@@ -290,11 +233,6 @@ def test_files_from_the_previous_release_are_in_doubt_only_if_they_were_written_
     lose(lab, lambda: write_file(lab.path(0, "file"), NEW, 0))
     expect_error(lab.path(1, "file"))
     expect_contents(lab.path(1, "sparse"), OLD.ljust(MIB, b"\0"))
-
-
-def do_all_chains_wait(lab: Lab) -> bool:
-    status = lab.status()
-    return bool(status) and len(status["unproven"]) == status["chains"]["total"]
 
 
 def lose_writes_on_the_only_drive_that_returns(lab: Lab, *rolled_back: str) -> None:
