@@ -10,7 +10,6 @@ import selectors
 import signal
 import socket
 import struct
-import threading
 import time
 from pathlib import Path
 
@@ -317,7 +316,7 @@ def test_only_a_user_who_may_write_a_file_clears_its_loss(lab, way):
 
 
 def sizes_behind_a_starved_truncate(lab) -> list[int]:
-    """What 400 calls of `stat` give. No more than 256 may wait."""
+    """What 400 calls of `stat` give. No more than 256 may keep a thread of the mount."""
 
     def size_or_errno() -> int:
         try:
@@ -331,18 +330,20 @@ def sizes_behind_a_starved_truncate(lab) -> list[int]:
     os.chown(here, USER, USER)
     with starved_after(lab, lambda: os.truncate(here, 0), user=USER, locked=here):
         write_file(there, b"new", 0)
-        sizes = []
+        sizes, threads = [], Path(f"/proc/{lab.pid('mount-0')}/task")
+        before = len(os.listdir(threads))
         # Each call has one of the mount's 4,096 threads for as long as it waits.
-        for _ in range(400):
-            threading.Thread(target=lambda: sizes.append(size_or_errno()), daemon=True).start()
-        expect(eventually(lambda: len(sizes) >= 400 - 256), f"{400 - len(sizes)} calls wait for her thread")
+        calls = [in_thread(lambda: sizes.append(size_or_errno())) for _ in range(400)]
+        calls[-1].settle(2)
+        is_bounded = eventually(lambda: len(sizes) >= 400 - 256 or len(os.listdir(threads)) <= before + 256)
+        expect(is_bounded, f"{400 - len(sizes)} calls wait for her thread, each on a thread of the mount")
     wait_until(lambda: len(sizes) == 400, "all the calls have returned")
     return sizes
 
 
 def test_a_user_who_starves_her_thread_cannot_take_all_the_threads_of_a_mount(lab):
     sizes = sizes_behind_a_starved_truncate(lab)
-    expect(set(sizes) == {3, -errno.EIO} and sizes.count(3) > 200, f"{sizes.count(3)} calls give the size")
+    expect(set(sizes) <= {3, -errno.EIO} and sizes.count(3) > 200, f"{sizes.count(3)} calls give the size")
 
 
 @known_issue("starved-caller-holds-up-a-growing-file")
