@@ -1,6 +1,6 @@
 # A drive whose index has no room stops reads of synced data
 
-**Status:** fixed. **Kind:** broken promise. **Area:** drives and chains.
+**Status:** partly fixed. **Kind:** broken promise. **Area:** drives and chains.
 
 **How it showed.** The file systems of a chain's three drives had no free block, and their indexes had no space preallocated.
 
@@ -22,5 +22,8 @@ A write with bytes is taken only while the index has room to double.
 While the index has no room, the log is not freed. It then takes some hundreds of fences, or some tens on a drive that has hardly been used. After that it takes only deletions, and a file that needs a further fence gives `ENOSPC`
 until space is freed. Other files are still served, and the drive still opens.
 
-**Test.** `test_a_file_can_be_read_after_a_full_index_has_refused_a_write_to_it` and `test_drives_with_full_indexes_serve_reads_after_a_power_cut`
+**Still open.** Reads give that `ENOSPC` although their bytes are intact. A write that the head has refused needs no fence, and a chunk's repeated fences could share one record.
+
+**Test.** None for what is left: on a lab, 600 overwrites beside full indexes made no read fail.
+`test_a_file_can_be_read_after_a_full_index_has_refused_a_write_to_it` and `test_drives_with_full_indexes_serve_reads_after_a_power_cut`
 in `testing/regressions/test_chain_recovery.py`, and `crates/chunks/src/tests/full.rs`.

@@ -1,6 +1,6 @@
 # After a chain resumes from an older copy, lost appends read as zeros
 
-**Status:** fixed. **Kind:** wrong answer. **Area:** metadata and backups.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** metadata and backups.
 
 **How it showed.** One server was down while 1,000 bytes were appended to a file and synced. The other two drives were then destroyed.
 After `catena trust --accept-data-loss` those bytes read as zeros, and `catena fsck` found no damage. The same happens if the trusted drive was rolled back.
@@ -19,4 +19,9 @@ That had to come before the chains resumed, because a waiting append fills the g
 **Fix.** [Two rules](../data-in-doubt.md), at format level 5. A file that was written after the copy was current is in doubt, and that record is withdrawn if the newer copies return.
 And a short chunk of a file that has never had a gap gives `EIO` whatever the cause, and the head refuses a write that would fill the loss with zeros. `catena fsck` lists both.
 
-**Test.** `test_synced_appends_that_an_older_copy_lacks_give_an_error` and `test_a_short_chunk_gives_an_error_although_its_drive_was_called_current` in `testing/regressions/test_older_copies.py`.
+**Still open.** Once the file is accepted, lost appends still read as zeros if it has ever had a gap or a hole, was restored from a snapshot, or was first written below format level 5.
+Extending it with `ftruncate` after the loss has the same effect. One bit says whether a file is dense (`types/src/in_place.rs`), and other files' short chunks are padded.
+Storing the end of the last gap in its place would let the chunks past it be checked. A later extension would also have to keep the earlier size.
+
+**Test.** `test_lost_appends_give_an_error_in_a_file_that_is_not_dense` in `testing/regressions/test_missed_doubts.py` is expected to fail.
+`test_synced_appends_that_an_older_copy_lacks_give_an_error` and `test_a_short_chunk_gives_an_error_although_its_drive_was_called_current` in `testing/regressions/test_older_copies.py`.

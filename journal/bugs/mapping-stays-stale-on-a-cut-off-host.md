@@ -1,6 +1,6 @@
 # A mapping can stay stale on a host whose mount is frozen or dead
 
-**Status:** kernel limit. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** Long after the host's lease had ended, and another host had overwritten and synced the file, a mapping still gave the old
 bytes.
@@ -26,5 +26,8 @@ So some process of the mount must run to stop it. Pages stay if the supervisor i
 `invalidate_inode_pages2_range` in `mm/truncate.c` waits for each modified page in turn, and cannot skip one. While no process serves write-backs, the supervisor spends a thread on each,
 and stops at about a hundred. Pages behind those stay until the serving process runs again.
 
-**Test.** `test_a_mapping_does_not_outlive_its_hosts_lease` in `testing/regressions/test_stale_kernel_state.py`, and `test_a_mapping_is_current_while_hosts_with_modified_pages_truncate_the_file` in `test_store_order.py`.
+**Still open.** That limit of about a hundred pages is the mount's own. The supervisor could kill and replace a serving process that misses its deadline, or answer the write-backs itself.
+
+**Test.** `test_a_frozen_serving_process_leaves_no_old_page_behind_many_modified_ones` in `testing/regressions/test_stale_mappings.py` is expected to fail.
+`test_a_mapping_does_not_outlive_its_hosts_lease` in `testing/regressions/test_stale_kernel_state.py`, and `test_a_mapping_is_current_while_hosts_with_modified_pages_truncate_the_file` in `test_store_order.py`.
 `test_a_load_of_a_cached_page_needs_no_process_of_the_mount` in `test_kernel_limits.py` pins the kernel's part.

@@ -15,5 +15,8 @@ gives that quota back, and another writer can take the last of it. The file has 
 **A fix for that was built, and undone.** Since other hosts may have seen the growth, it let the call make its copies all the same. But a snapshot can freeze the range after the call has asked for its quota.
 A tester repeated that, and stored 136 MiB under a quota of 20 MiB, which is worse.
 
-**Test.** `test_a_zero_range_that_loses_the_last_quota_to_another_writer_leaves_the_size_alone` is expected to fail.
+**Still open.** Any other failure of the zeroing leaves the growth too, such as `EIO` on a file in doubt. The call could keep its ownership and its quota until it ends, and grow the file last.
+
+**Test.** `test_a_zero_range_that_fails_on_a_file_in_doubt_leaves_the_size_alone` in `testing/regressions/test_times_and_copies.py` is expected to fail.
+`test_a_zero_range_that_loses_the_last_quota_to_another_writer_leaves_the_size_alone` is expected to fail.
 For the fix: `test_a_zero_range_that_the_quota_refuses_leaves_the_size_alone` in `testing/regressions/test_posix_gaps.py`.

@@ -1,6 +1,6 @@
 # `syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`
 
-**Status:** kernel limit. **Kind:** lost data. **Area:** writes, locks and syncs.
+**Status:** partly fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** A file was written and left open, `syncfs` returned 0, and the host died. The file was empty. `sync -f` and `sync` did the same.
 
@@ -28,5 +28,8 @@ A page that the mount kept dirty would tell it of a `syncfs`, but the call does 
 **Cost.** Each mount uses a loop device, and has that device's number, so its directory in `/sys/fs/fuse/connections` is `major << 20 | minor` and not the minor number alone. A host-wide `sync` waits during an outage if the mount has unsynced writes. It also waits for a serving process that is frozen or being restarted, and `umount` waits if both processes are frozen, unless it has `-f`.
 The previous release's `catena remount` does not find such a mount, so [the package moves it first](package-downgrade-left-mounts-behind.md).
 
-**Test.** `test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device` in `testing/regressions/test_write_guarantees.py` and the tests after it.
-`test_the_kernel_ends_syncfs_on_a_plain_mount_without_asking_it_or_saving_a_store` in `testing/regressions/test_kernel_limits.py` pins the limit.
+**Still open.** The call succeeds, so those stores can be lost in silence. The mount could fail closed, by refusing shared mappings of writable descriptors where no `SYNCFS` comes, unless the operator allows them.
+That would refuse programs that work today. A dirty page of a loop device, whose write-back `sync` does wait for, is untried.
+
+**Test.** `test_syncfs_on_a_plain_mount_saves_a_store_or_fails` in `testing/regressions/test_unsaved_writes.py` is expected to fail.
+`test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device` in `testing/regressions/test_write_guarantees.py` and the tests after it.

@@ -1,0 +1,13 @@
+# `copy_file_range` tears chunks if its target has ever been mapped
+
+**Status:** open. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+
+**How it showed.** A host loaded one byte of a file through a mapping, and closed it. Its later copies of one chunk into that file tore 551 of 561 reads on another host.
+
+**Found by.** Tests of a mount's calls beside other hosts and faults, on a lab.
+
+**Cause.** `has_pages` is never cleared (`mount/src/kernel/files/pages.rs`). So each copy gets `EOPNOTSUPP` (`mount/src/adapter/copy.rs`), and the kernel copies in small writes.
+
+**Fix.** None has been built. Fall back only for the partial pages at the ends, and only if the file may have a writable mapping.
+
+**Test.** `test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped` in `testing/regressions/test_times_and_copies.py` is expected to fail.

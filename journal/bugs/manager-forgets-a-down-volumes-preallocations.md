@@ -1,0 +1,13 @@
+# A new manager forgets the preallocations of a volume that is down
+
+**Status:** open. **Kind:** broken promise. **Area:** writes, locks and syncs.
+
+**How it showed.** 600 MiB were preallocated in volume 1, whose meta server then died with the manager. Volume 0 took all the space, and the preallocated range later gave `ENOSPC`.
+
+**Found by.** Tests of the metadata service, on a lab.
+
+**Cause.** The volumes' claims are only in the manager's memory (`manager/src/planner/room.rs`).
+
+**Fix.** None has been built. Store each volume's preallocated bytes with its lineage.
+
+**Test.** `test_a_preallocation_outlives_a_restart_of_the_manager_while_its_volume_is_down` in `testing/regressions/test_room.py` is expected to fail.

@@ -1,0 +1,13 @@
+# A mount hangs if its log does not drain
+
+**Status:** open. **Kind:** hang or crash. **Area:** hangs and stalls.
+
+**How it showed.** A mount logged to a full pipe, and the meta leader was killed. Calls still hung after 95 s. The lease was lost, and a write that had returned was dropped.
+
+**Found by.** Tests of the operator's commands, on a lab.
+
+**Cause.** Only servers queue their logs (`catena/src/logging.rs`), and the thread that keeps a session alive logs.
+
+**Fix.** None has been built. Queue a mount's log too.
+
+**Test.** `test_a_mount_whose_log_does_not_drain_outlives_a_restart_of_meta` in `testing/regressions/test_restarts_of_mounts.py` is expected to fail.

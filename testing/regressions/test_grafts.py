@@ -1,0 +1,95 @@
+"""A volume has one place in the tree, and holds up no other volume while it is down."""
+
+import fcntl
+import os
+import signal
+import time
+
+from harness import (
+    PAGE,
+    Lab,
+    Mapping,
+    attempt,
+    eventually,
+    expect,
+    in_thread,
+    known_issue,
+    read_file,
+    wait_until,
+    write_file,
+)
+from harness.commands import Command
+
+
+def spawn_meta(lab: Lab, volume: int) -> Command:
+    """Starts the meta server of a new volume, and waits until it leads."""
+    cluster = ["--managers", lab.flag("meta-0", "--managers"), "--credentials", lab.credentials("server")]
+    place = ["--listen", "127.0.0.1:7011", "--store", lab.scratch / "store"]
+    meta = lab.spawn(lab.binary, "meta", "--volume", volume, *place, *cluster)
+    wait_until(
+        lambda: sum(bool(it["term"]) for it in lab.status()["metas"]) == 2, "the new volume has a leader"
+    )
+    return meta
+
+
+@known_issue("volume-can-be-grafted-twice")
+def test_a_second_graft_of_a_volume_does_not_move_its_working_directories(lab: Lab) -> None:
+    lab.up("--volumes=2", mounts=1)
+    lab.path(0, "teams").mkdir()
+    write_file(lab.path(0, "settings"), b"top")
+    write_file(lab.path(0, "teams/settings"), b"teams")
+    lab.admin("graft", "--volume", 1, "--at", "/teams/vision", check=False)
+    os.chdir(lab.path(0, "volume-1"))
+    attempt(os.listdir, lab.path(0, "teams/vision"))
+    expect((found := attempt(read_file, "../settings")) == b"top", f"../settings reads {found!r}")
+
+
+@known_issue("graft-moves-with-its-parent")
+def test_a_graft_cannot_be_moved_by_renaming_its_parent(lab: Lab) -> None:
+    lab.up(mounts=1)
+    spawn_meta(lab, 1)
+    lab.path(0, "teams").mkdir()
+    lab.admin("graft", "--volume", 1, "--at", "/teams/vision")
+    write_file(file := lab.path(0, "teams/vision/file"), b"data")
+    attempt(os.rename, lab.path(0, "teams"), lab.path(0, "former"))
+    expect((found := attempt(read_file, file)) == b"data", f"the volume's file gives {found!r}")
+
+
+@known_issue("unused-volume-stops-backups")
+def test_a_volume_that_was_started_by_mistake_and_never_grafted_does_not_stop_backups(lab: Lab) -> None:
+    lab.up(mounts=1)
+    stray = spawn_meta(lab, 11)
+    time.sleep(3)  # The manager records the volume.
+    stray.kill(signal.SIGTERM)
+    stray.result()
+    lab.admin("forget", "--volume", 11, check=False)  # A fix may either ignore the volume, or offer this.
+    backup = lab.spawn(lab.binary, "backup", lab.directory, "--to", lab.scratch / "backup")
+    expect(backup.has_ended(20) and backup.result().status == 0, f"the backup says {backup.output()!r}")
+
+
+@known_issue("down-volume-blocks-its-parent-directory")
+def test_a_lookup_in_a_volume_that_is_down_does_not_hold_up_the_directory_above_it(lab: Lab) -> None:
+    lab.up("--volumes=2")
+    write_file(lab.path(0, "settings"), b"top")
+    lab.kill("meta-1")
+    in_thread(os.stat, lab.path(1, "volume-1/file")).settle()
+    steps = [(os.mkdir, "new"), (os.listdir, ""), (read_file, "settings")]
+    calls = [in_thread(call, lab.path(1, name)).settle() for call, name in steps]
+    expect(eventually(lambda: all(call.has_ended() for call in calls), 15), "calls in volume 0 wait")
+    for call in calls:
+        call.result()
+
+
+@known_issue("down-volume-blocks-unlocks")
+def test_stores_in_a_volume_that_is_down_do_not_hold_up_an_unlock_in_another(lab: Lab) -> None:
+    lab.up("--volumes=2")
+    here, there = lab.paths("volume-1/array")
+    write_file(there, bytes(PAGE))
+    os.utime(there, (1, 1))  # The pages of an old file need no write lease.
+    Mapping(os.open(here, os.O_RDWR), PAGE).store(0, b"x")
+    ours, theirs = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("lock"))
+    lab.kill("meta-1")
+    fcntl.flock(ours, fcntl.LOCK_EX)
+    in_thread(fcntl.flock, ours, fcntl.LOCK_UN)
+    outcome = attempt(fcntl.flock, theirs, fcntl.LOCK_EX, seconds=20)
+    expect(outcome is None, f"another host's lock gives {outcome!r}")

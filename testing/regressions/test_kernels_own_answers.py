@@ -1,0 +1,157 @@
+"""Answers that the kernel gives from what it remembers are right, whatever other hosts have done."""
+
+import fcntl
+import itertools
+import os
+import resource
+import signal
+import struct
+import termios
+import time
+from collections.abc import Callable
+
+import pytest
+from harness import (
+    KIB,
+    MIB,
+    PAGE,
+    Lab,
+    attempt,
+    eventually,
+    expect,
+    in_process,
+    in_thread,
+    known_issue,
+    read_file,
+    write_file,
+)
+
+USER = 5001
+
+
+@known_issue("lock-from-the-end-uses-the-remembered-size")
+def test_two_hosts_cannot_both_lock_the_bytes_after_the_end_of_a_log(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(0, "log"), bytes(100))
+    ours, theirs = (os.open(path, os.O_WRONLY | os.O_APPEND) for path in lab.paths("log"))
+    os.write(theirs, bytes(100))
+    os.fsync(theirs)
+    fcntl.lockf(theirs, fcntl.LOCK_EX, 10, 0, os.SEEK_END)
+    outcome = attempt(fcntl.lockf, ours, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 0, os.SEEK_END)
+    expect(isinstance(outcome, OSError), f"the second lock gives {outcome!r}")
+
+
+@known_issue("size-limit-uses-the-remembered-size")
+def test_the_limit_on_file_sizes_does_not_cut_an_append_to_a_log_that_another_host_emptied(lab: Lab) -> None:
+    lab.up()
+    (here, there), record = lab.paths("log"), bytes(600 * KIB)
+
+    def append_twice() -> int:
+        resource.setrlimit(resource.RLIMIT_FSIZE, (MIB, MIB))
+        os.write(log := os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND), record)
+        os.truncate(there, 0)
+        return os.write(log, record)
+
+    outcome = in_process(append_twice).outcome()
+    expect(outcome == len(record), f"an append of {len(record)} bytes to the empty log gives {outcome!r}")
+
+
+@known_issue("size-limit-uses-the-remembered-size")
+def test_fionread_does_not_count_bytes_that_another_host_has_truncated(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, bytes(1000))
+    file = os.open(here, os.O_RDONLY)
+    os.truncate(there, 10)
+    (count,) = struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4)))
+    expect(count == 10, f"FIONREAD gives {count} for 10 bytes")
+
+
+@known_issue("dot-dot-leads-to-the-old-parent")
+def test_getcwd_follows_another_hosts_move_of_the_directory(lab: Lab) -> None:
+    lab.up()
+    for name in "running/job", "finished":
+        lab.path(1, name).mkdir(parents=True)
+    os.chdir(lab.path(0, "running/job"))
+    os.rename(lab.path(1, "running/job"), lab.path(1, "finished/job"))
+    moved = str(lab.path(0, "finished/job"))
+    has_followed = eventually(lambda: attempt(os.getcwd) == moved, 3)
+    os.stat(".")
+    assert os.getcwd() == moved, "getcwd is still wrong after a request"
+    expect(has_followed, "getcwd gives the old path until the directory is used")
+
+
+@known_issue("own-rename-beside-a-lookup-breaks-getcwd")
+def test_getcwd_follows_its_own_hosts_rename_beside_lookups_of_the_old_name(lab: Lab) -> None:
+    lab.up(mounts=1)
+    names = [lab.path(0, f"run-{number}") for number in range(30)]
+    names[0].mkdir()
+    os.chdir(names[0])
+    for old, new in itertools.pairwise(names):
+        lab.signal(signal.SIGSTOP, "meta-0")
+        rename = in_thread(os.rename, old, new).settle(0.02)
+        lookups = [in_thread(os.path.exists, old / "done").settle(0.02) for _ in range(3)]
+        lab.signal(signal.SIGCONT, "meta-0")
+        for call in rename, *lookups:
+            call.result()
+        expect((found := attempt(os.getcwd)) == str(new), f"getcwd gives {found!r}")
+
+
+CHANGES_FOR_OWNERS: dict[str, Callable[[int], None]] = {
+    "fchmod": lambda file: os.fchmod(file, 0o600),
+    "fchown": lambda file: os.fchown(file, USER, -1),
+    "futimens": lambda file: os.utime(file, (1, 1)),
+}
+
+
+@known_issue("new-owner-is-refused-through-an-old-descriptor")
+@pytest.mark.parametrize("call", CHANGES_FOR_OWNERS)
+def test_a_user_may_change_an_open_file_that_another_host_has_given_her(lab: Lab, call: str) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"result")
+    file = os.open(here, os.O_RDWR)
+    os.chown(there, USER, USER)
+    outcome = in_process(CHANGES_FOR_OWNERS[call], file, user=USER).outcome()
+    expect(outcome is None, f"{call} gives {outcome!r}")
+
+
+@known_issue("read-only-remount-breaks-shortened-files")
+@pytest.mark.parametrize("options", ["remount,ro", "remount,bind,ro", "bind,ro"])
+def test_a_mount_that_was_made_read_only_reads_a_file_that_another_host_shortens(
+    lab: Lab, options: str
+) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    places = [lab.path(0)] * (1 if "remount" in options else 2)
+    lab.run("mount", "--internal-only", "-o", options, *places)
+    write_file(there, bytes(3 * PAGE))
+    file = os.open(here, os.O_RDONLY)
+    write_file(there, b"new")
+    sizes = [
+        attempt(lambda: here.stat().st_size),
+        attempt(lambda: len(read_file(here))),
+        attempt(os.sendfile, os.memfd_create("copy"), file, 0, MIB, seconds=10),
+    ]
+    expect(sizes == [3] * 3, f"stat, read and sendfile give {sizes}")
+
+
+@known_issue("returning-follower-misses-a-silent-writers-growth")
+def test_a_restarted_mount_gives_no_false_end_of_file_while_the_files_writer_is_silent(lab: Lab) -> None:
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("log")
+    write_file(here, b"first")
+    log, reader = os.open(there, os.O_WRONLY | os.O_APPEND), os.open(here, os.O_RDONLY)
+    lab.signal(signal.SIGSTOP, "mount-0")
+    os.write(log, b"second")  # It returns once the reader's lease has ended.
+    os.fsync(log)
+    end = os.write(log, b"third") + len(b"firstsecond")
+    lab.do("cut", "mount-1")
+    time.sleep(12)  # The writer's lease ends too.
+    lab.signal(signal.SIGKILL, "mount-0")
+    in_thread(os.listdir, here.parent).result()
+    time.sleep(3)  # The reader's host follows the file again.
+    copy = in_thread(os.sendfile, os.memfd_create("copy"), reader, end - 5, 5).settle()
+    lab.do("heal", "mount-1")
+    is_kept = attempt(os.fsync, log) is None
+    expect(copy.outcome() == 5 or not is_kept, f"sendfile of the last record gives {copy.outcome()!r}")

@@ -1,0 +1,226 @@
+"""Room that was promised or preallocated stays, and no call is refused while there is room."""
+
+import contextlib
+import itertools
+import os
+import threading
+import time
+from pathlib import Path
+
+import pytest
+from harness import (
+    CHUNK,
+    KIB,
+    MIB,
+    PAGE,
+    Lab,
+    attempt,
+    checked,
+    eventually,
+    expect,
+    in_thread,
+    known_issue,
+    libc,
+    wait_until,
+    write_file,
+)
+from test_full_cluster import free_bytes
+from test_restores import stored_bytes
+
+PUNCH_HOLE = 3
+
+
+def up(lab: Lab, *options: str, mounts: int = 2) -> None:
+    """A cluster of 1 GiB."""
+    lab.up("--drive-gib=1", *options, servers=1, mounts=mounts)
+    wait_until(lambda: free_bytes(lab), "the free space is known")
+
+
+def create(path: Path, flags: int = 0) -> int:
+    return os.open(path, os.O_WRONLY | os.O_CREAT | flags)
+
+
+def fill(file: int) -> None:
+    with pytest.raises(OSError, match="No space"):
+        while True:
+            os.write(file, b"f" * CHUNK)
+
+
+def expect_room(file: int, mib: int, seconds: int = 90) -> None:
+    def write() -> None:
+        for index in range(mib):
+            assert os.pwrite(file, b"x" * MIB, index * MIB) == MIB
+        os.fsync(file)
+
+    expect((outcome := attempt(write, seconds=seconds)) is None, f"writing {mib} MiB gives {outcome!r}")
+
+
+@known_issue("shared-writes-take-promised-room", sometimes=True)
+def test_hosts_that_fill_a_shared_file_in_stripes_leave_other_writers_their_room(lab: Lab) -> None:
+    def keep_logging(name: str) -> int:
+        log, accepted = create(lab.path(2, name), os.O_APPEND), 0
+        with contextlib.suppress(OSError):
+            while not is_full.wait(0.05):
+                accepted += os.write(log, bytes(64 * KIB))
+        attempt(os.close, log)
+        return accepted
+
+    def fill_stripes(host: int) -> None:
+        for column, row in itertools.product(range(4), range(host, 512, 2)):
+            os.pwrite(arrays[host], b"x" * MIB, row * CHUNK + column * MIB)
+
+    up(lab, mounts=3)
+    arrays, is_full, logs = [create(lab.path(host, "array")) for host in range(2)], threading.Event(), {}
+    os.ftruncate(arrays[0], 512 * CHUNK)
+    for name in "abcd":
+        logs[name] = in_thread(keep_logging, name)
+        time.sleep(1.2)  # A log is synced every five seconds, so some log always has unsynced writes.
+    for filler in [in_thread(fill_stripes, host) for host in range(2)]:
+        assert isinstance(filler.outcome(150), OSError)
+    is_full.set()
+    lost = [log.result() - lab.path(0, name).stat().st_size for name, log in logs.items()]
+    expect(not any(lost), f"the logs lack {lost} bytes of writes that had returned")
+
+
+@known_issue("punch-writes-zeros-without-room")
+def test_a_punch_of_bytes_that_were_never_written_takes_no_space(lab: Lab) -> None:
+    up(lab)
+    file = create(lab.path(0, "sparse"))
+    os.ftruncate(file, 32 * CHUNK)
+    for offset in range(0, 32 * CHUNK, CHUNK):
+        os.pwrite(file, b"h" * PAGE, offset)
+    os.fsync(file)
+    for offset in range(0, 32 * CHUNK, CHUNK):
+        checked(libc.fallocate(file, PUNCH_HOLE, offset + PAGE, CHUNK - 2 * PAGE))
+    os.close(file)
+    expect(not eventually(lambda: stored_bytes(lab) > 32 * MIB, 5), "the holes are stored as zeros")
+
+
+# The other host must fill the cluster before the first sends its writes by itself, after five seconds.
+@known_issue("failover-forgets-promised-room", sometimes=True)
+def test_buffered_writes_keep_their_room_through_a_restart_of_meta(lab: Lab) -> None:
+    up(lab)
+    filler, parts = create(lab.path(1, "filler")), [create(lab.path(0, f"part-{it}")) for it in range(40)]
+    for _ in range(110):
+        os.write(filler, b"f" * CHUNK)
+    os.fsync(filler)
+    time.sleep(3)  # The filler's unused room is given back.
+    for write in [in_thread(os.write, part, bytes(CHUNK - PAGE)) for part in parts]:
+        write.result()
+    lab.kill("meta-0")
+    lab.do("start", "meta-0")
+    fill(filler)
+    failures = [outcome for part in parts if (outcome := attempt(os.fsync, part))]
+    expect(not failures, f"{len(failures)} syncs fail, with {failures[:1]}")
+
+
+@known_issue("two-volumes-preallocate-the-same-room")
+def test_two_volumes_cannot_preallocate_more_than_the_cluster_has(lab: Lab) -> None:
+    up(lab, "--volumes=2", mounts=1)
+    files = [create(lab.path(0, name)) for name in ("file", "volume-1/file")]
+    for _ in range(5):
+        time.sleep(2)  # Both volumes hear how much is free.
+        calls = [in_thread(os.posix_fallocate, file, 0, 600 * MIB) for file in files]
+        expect(any([call.outcome() for call in calls]), "1,200 MiB of 1 GiB have been preallocated")
+        for file in files:
+            os.ftruncate(file, 0)
+
+
+@known_issue("small-write-ends-a-preallocation")
+def test_a_preallocated_chunk_keeps_its_room_after_a_small_write(lab: Lab) -> None:
+    up(lab)
+    os.posix_fallocate(file := create(lab.path(0, "reserved")), 0, 512 * MIB)
+    for offset in range(0, 512 * MIB, CHUNK):
+        os.pwrite(file, b"header", offset)
+    os.fsync(file)
+    fill(other := create(lab.path(1, "other")))
+    os.close(other)
+    expect_room(file, 512)
+
+
+@known_issue("manager-forgets-a-down-volumes-preallocations")
+def test_a_preallocation_outlives_a_restart_of_the_manager_while_its_volume_is_down(lab: Lab) -> None:
+    up(lab, "--volumes=2")
+    with open(reserved := lab.path(0, "volume-1/reserved"), "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, 600 * MIB)
+    wait_until(lambda: free_bytes(lab) < 500 * MIB, "the manager has counted it")
+    lab.kill("meta-1", "manager-0")
+    lab.do("start", "manager-0")
+    time.sleep(4)  # Volume 0 hears from the new manager.
+    fill(other := create(lab.path(1, "other")))
+    os.close(other)
+    lab.do("start", "meta-1")
+    expect_room(os.open(reserved, os.O_WRONLY), 600)
+
+
+@known_issue("other-volumes-claims-give-enospc")
+def test_a_preallocation_in_one_volume_leaves_the_rest_of_the_room_to_another(lab: Lab) -> None:
+    up(lab, "--volumes=2", mounts=1)
+    other = create(lab.path(0, "other"))
+    with open(lab.path(0, "volume-1/reserved"), "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, 600 * MIB)
+    time.sleep(3)  # The manager divides the room anew.
+    expect_room(other, 100)
+
+
+# The writer must get that far within the 30 s for which the dead leader's share stays set aside.
+@known_issue("other-volumes-claims-give-enospc", sometimes=True)
+def test_an_idle_volume_that_is_down_takes_no_room_from_another(lab: Lab) -> None:
+    up(lab, "--volumes=2", mounts=1)
+    time.sleep(2)  # Both volumes have their shares.
+    lab.kill("meta-1")
+    expect_room(create(lab.path(0, "file")), 700)
+
+
+@known_issue("dead-hosts-slices-keep-their-room", sometimes=True)
+def test_the_room_of_a_dead_hosts_slices_comes_back(lab: Lab) -> None:
+    up(lab, mounts=3)
+    for number in range(12):
+        _, theirs = (create(lab.path(host, f"shard-{number}")) for host in range(2))
+        for offset in 18 * MIB, 20 * MIB:
+            os.pwrite(theirs, bytes(2 * MIB), offset)
+        time.sleep(0.15)  # The volume's share grows between the files.
+    lab.kill("mount-1")
+    expect_room(create(lab.path(2, "other")), 800, seconds=45)
+
+
+@known_issue("dead-host-keeps-a-closed-files-space")
+def test_the_space_of_a_deleted_file_comes_back_although_its_writer_has_died(lab: Lab) -> None:
+    lab.up()
+    lab.admin("quota", "--bytes", "24M")
+    write_file(lab.path(1, "draft"), data := bytes(16 * MIB))
+    lab.path(1, "draft").rename(lab.path(1, "first"))
+    lab.kill("mount-1")
+    lab.path(0, "first").unlink()
+    is_back = eventually(
+        lambda: time.sleep(1) or attempt(write_file, lab.path(0, "second"), data) is None, 15
+    )
+    expect(is_back, "the volume is empty, and its quota is used up")
+
+
+@known_issue("punch-of-frozen-chunks-needs-room")
+def test_whole_chunks_that_were_once_in_a_snapshot_can_be_punched_without_room_for_copies(lab: Lab) -> None:
+    up(lab, mounts=1)
+    (tree := lab.path(0, "tree")).mkdir()
+    write_file(tree / "file", bytes(300 * MIB))
+    for verb in "create", "delete":
+        lab.catena("snapshot", verb, tree, "daily")
+    wait_until(lambda: free_bytes(lab) < 700 * MIB, "the file has been counted")
+    file = os.open(tree / "file", os.O_WRONLY)
+    outcome = attempt(lambda: checked(libc.fallocate(file, PUNCH_HOLE, 0, 296 * MIB)))
+    expect(outcome == 0, f"the punch gives {outcome!r}")
+
+
+@known_issue("snapshot-takes-a-volume-past-its-records")
+def test_files_stay_writable_after_a_snapshot_has_doubled_the_volumes_records(lab: Lab) -> None:
+    lab.up("--flag=meta=--store-mib=8", mounts=1)
+    write_file(log := lab.path(0, "log"), b"first")
+    (tree := lab.path(0, "tree")).mkdir()
+    files = [tree / str(number) for number in range(280)]  # With their labels, 70% of the limit.
+    for file in files:
+        file.touch()
+        os.setxattr(file, "user.label", bytes(4000))
+    lab.catena("snapshot", "create", tree, "daily", check=False)
+    for file in files:
+        attempt(file.chmod, 0o600)
+    expect((outcome := attempt(write_file, log, b"second", 5)) is None, f"an append gives {outcome!r}")

@@ -1,0 +1,90 @@
+"""A file's times change when its bytes do, and a copy or a failed call leaves no half-made change."""
+
+import mmap
+import os
+import time
+
+from harness import (
+    CHUNK,
+    MIB,
+    PAGE,
+    Lab,
+    attempt,
+    checked,
+    expect,
+    in_thread,
+    known_issue,
+    libc,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
+from harness.older_copies import lose
+
+ZERO_RANGE = 16
+
+
+@known_issue("dead-hosts-overwrite-keeps-the-old-times")
+def test_an_overwrite_that_outlives_its_host_changes_the_files_times(lab: Lab) -> None:
+    lab.up()
+    (here, there), new = lab.paths("table"), os.urandom(2 * CHUNK)
+    write_file(there, old := b"A" * 4 * CHUNK)
+    os.utime(there, (1, 1))
+    before = there.stat()
+    os.pwrite(os.open(here, os.O_WRONLY), new, MIB)
+    wait_until(lambda: lab.find_on_drive("storage-0", new[:64]) >= 0, "a part has reached a drive")
+    lab.kill("mount-0")
+    is_changed, after = in_thread(lambda: read_file(there) != old).result(), there.stat()
+    has_new_times = after.st_mtime_ns != before.st_mtime_ns and after.st_ctime_ns != before.st_ctime_ns
+    expect(has_new_times or not is_changed, "the bytes have changed, and the times have not")
+
+
+@known_issue("stat-invents-the-times-of-a-sliced-file")
+def test_the_times_of_a_shared_file_stand_still_while_nobody_writes_it(lab: Lab) -> None:
+    lab.up(mounts=3)
+    *paths, watched = lab.paths("checkpoint")
+    files = [os.open(path, os.O_WRONLY | os.O_CREAT) for path in paths]
+    os.ftruncate(files[0], 400 * MIB)
+    for step in range(20):
+        for rank, file in enumerate(files):
+            os.pwrite(file, bytes(MIB), (200 * rank + step) * MIB)
+        first = watched.stat().st_mtime_ns
+        time.sleep(0.02)
+        moved = watched.stat().st_mtime_ns - first
+        expect(moved == 0, f"with no write, mtime has moved by {moved} ns")
+
+
+@known_issue("copy-into-a-once-mapped-file-tears-chunks")
+def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("target")
+    for name in "A", "B":
+        write_file(lab.path(0, name), name.encode() * CHUNK)
+    write_file(here, bytes(CHUNK))
+    with open(here, "rb") as file, mmap.mmap(file.fileno(), PAGE, prot=mmap.PROT_READ) as mapping:
+        assert mapping[0] == 0
+    write_file(there, b"0" * CHUNK, 0)
+
+    def copy_by_turns() -> None:
+        target = os.open(here, os.O_WRONLY)
+        for name in "AB" * 10:
+            assert os.copy_file_range(os.open(lab.path(0, name), os.O_RDONLY), target, CHUNK, 0, 0) == CHUNK
+
+    reader, copies = os.open(there, os.O_RDONLY), in_thread(copy_by_turns)
+    while not copies.has_ended():
+        found = os.pread(reader, CHUNK, 0)
+        expect(found.count(found[:1]) == CHUNK, f"a read gives {summary(found)}")
+    copies.result()
+
+
+@known_issue("refused-zero-range-grows-the-file")
+def test_a_zero_range_that_fails_on_a_file_in_doubt_leaves_the_size_alone(lab: Lab) -> None:
+    lab.up(cache_mib=0)
+    here, there = lab.paths("file")
+    write_file(here, b"A" * PAGE)
+    lose(lab, lambda: (write_file(here, b"B", 0), read_file(there)))
+    file = os.open(here, os.O_WRONLY)
+    outcome = attempt(lambda: checked(libc.fallocate(file, ZERO_RANGE, 100, 2 * PAGE)))
+    size = there.stat().st_size
+    expect(outcome == 0 or size == PAGE, f"the call gave {outcome!r}, and the file has grown to {size} bytes")
