@@ -15,12 +15,14 @@ from harness import (
     AsyncIo,
     Lab,
     attempt,
+    calls_in_progress,
     eventually,
     expect,
     in_process,
     in_thread,
     known_issue,
     summary,
+    wait_until,
     write_file,
 )
 from harness.transfers import address
@@ -98,3 +100,33 @@ def test_an_asynchronous_vector_of_tiny_segments_gets_one_version(lab: Lab) -> N
     write_file(there, b"c" * count, 0)
     lab.signal(signal.SIGCONT, "mount-2")
     expect_whole_chunks(buffer[first : first + reading.result()], count, 0)
+
+
+@pytest.mark.parametrize(
+    "delay",
+    ["receipt", pytest.param("submission", marks=known_issue("asynchronous-read-ends-inside-a-record"))],
+)
+def test_an_asynchronous_read_beside_an_append_ends_between_records(lab: Lab, delay: str) -> None:
+    """The append comes after the receipt of the read's first part, or during its submission."""
+    up(lab, length := 8 * MIB, mounts=3)
+    (here, there, _), record, read_vector = lab.paths("log"), b"r" * 1_300_000, 7
+    write_file(there, record)
+    descriptor, early, late = (
+        os.open(here, os.O_RDONLY | os.O_DIRECT),
+        mmap.mmap(-1, length),
+        buffer_with_late_tail(lab, MIB),
+    )
+    segments = [(address(early), MIB)] * (delay == "receipt") + [
+        (address(late), MIB),
+        (address(early), length),
+    ]
+    vector = (ctypes.c_size_t * 2 * len(segments))(*segments)
+    reading = in_thread(lambda: AsyncIo(read_vector, descriptor, vector, 0).wait()).settle()
+    wait_until(lambda: delay == "submission" or calls_in_progress(lab, "mount-0"), "a part is being served")
+    write_file(there, record, len(record))
+    lab.signal(signal.SIGCONT, "mount-2")
+    outcome = reading.outcome()
+    expect(
+        outcome in (len(record), 2 * len(record)),
+        f"the read gives {outcome!r}",
+    )

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use catena_client::{Handle, InodeId, ReadKind};
 use rustix::io::{Errno, Result};
 
-use super::{Adapter, ToErrno};
+use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::MAX_DATA_BYTES;
 use crate::memory::{Memory, ReadData};
@@ -15,7 +15,7 @@ use crate::split::Part;
 use crate::split::callers::{Hints, Seen, WaitingCall, is_synchronous};
 use crate::split::progress::Progress;
 use crate::split::queue::Turn;
-use crate::split::steps::{CHUNK, MAX_STEP, StepReader, length_of, steps};
+use crate::split::steps::{CHUNK, Cut, MAX_STEP, StepReader, length_of, steps, take_front};
 use crate::split::submission::Submission;
 
 impl Adapter {
@@ -36,6 +36,7 @@ impl Adapter {
 
     fn read_in_turn(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
         let (split, size) = (&self.split, part.transfer.size);
+        let remembered = call.may_be_part.then(|| self.followed_size(InodeId(part.header.node))).flatten();
         if call.may_be_part
             && let Turn::Served(outcome) = split.queue.await_turn(&part, None, || call.interrupt.is_raised())
         {
@@ -72,11 +73,24 @@ impl Adapter {
             }
             (_, Some(filled)) => Ok(filled),
             (Seen::NotFound(Submission::Pinning), None) if may_tear => Err(Errno::IO),
-            (Seen::NotFound(_), None) if may_tear && !is_synchronous(&part) => {
-                self.read_for_followers(part, call, memory)
+            (Seen::NotFound(submission), None) if !is_synchronous(&part) => {
+                let remembered = remembered.filter(|_| submission != Submission::Hidden);
+                if may_tear {
+                    return self.read_for_followers(part, remembered, call, memory);
+                }
+                split.queue.leave(&part);
+                self.read_step(part, &mut split.limits.reader(part.bytes(), remembered), call, memory)
             }
             (_, None) => self.read_alone(part, call, memory),
         }
+    }
+
+    /// The kernel's size, if that is known, and no call that has made the file longer can have returned.
+    fn followed_size(&self, inode: InodeId) -> Option<u64> {
+        let [node] = self.nodes.all(inode)[..] else { return None };
+        self.sizes
+            .look(node, |it| it.is_exact().then(|| it.high()))
+            .filter(|_| !self.client.may_miss_sizes(inode))
     }
 
     fn read_alone(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
@@ -106,8 +120,18 @@ impl Adapter {
         memory: &Memory,
     ) -> Result<ReadData> {
         let mut filled = ReadData::uncharged(Vec::new());
+        let cut = reader.cut;
         filled.parts = reader.take(part.transfer.size as usize, |step| {
-            filled = self.fetch(part, step, call, memory)?;
+            filled = self.fetch(part, step.clone(), call, memory)?;
+            if let Some(Cut { end, size }) = cut
+                && step.start + filled.length() as u64 == end
+                && self.client.size(InodeId(part.header.node)).errno()? > end
+            {
+                return Ok(take_front(
+                    &mut filled.parts,
+                    size.checked_sub(step.start).ok_or(AMBIGUOUS)? as usize,
+                ));
+            }
             Ok(std::mem::take(&mut filled.parts))
         })?;
         Ok(filled)
@@ -190,17 +214,24 @@ impl Adapter {
         filled
     }
 
-    fn read_for_followers(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
+    fn read_for_followers(
+        &self,
+        part: Part,
+        remembered: Option<u64>,
+        call: &mut Call,
+        memory: &Memory,
+    ) -> Result<ReadData> {
         self.await_queue(InodeId(part.header.node), || !call.interrupt.is_raised());
         if call.interrupt.is_raised() {
             return Err(Errno::INTR);
         }
         let followers = self.split.queue.gather(&part, |_| ());
-        if followers.is_empty() {
-            return self.fetch(part, part.bytes(), call, memory);
-        }
         let parts = Vec::from_iter([part].into_iter().chain(followers.iter().map(|it| it.part)));
-        let mut reader = StepReader::new(part.transfer.offset..parts[followers.len()].bytes().end);
+        let end = parts[followers.len()].bytes().end;
+        let mut reader = self.split.limits.reader(part.transfer.offset..end, remembered);
+        if followers.is_empty() {
+            return self.read_step(part, &mut reader, call, memory);
+        }
         let own = self.read_gathered(&parts, &mut reader, call, memory);
         let own = own.inspect_err(|_| self.keep_place(part, call))?;
         for (index, follower) in followers.into_iter().enumerate() {

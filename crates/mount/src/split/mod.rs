@@ -36,6 +36,7 @@ use self::answers::Answers;
 use self::glances::Glances;
 use self::progress::ProgressTable;
 use self::queue::Queue;
+use self::steps::{Cut, StepReader};
 use self::unfinished::UnfinishedWrites;
 use crate::fuse::abi::{InHeader, READ_LOCKOWNER, TransferIn, WRITE_CACHE, opcode};
 use crate::fuse::{Device, Kills, MAX_DATA_BYTES, MAX_PARTIAL_PAGES, Request};
@@ -170,6 +171,18 @@ impl PartLimits {
     /// Whether `bytes` is long enough for a request after which a call goes on.
     pub fn holds_a_part(self, bytes: Range<u64>) -> bool {
         self.may_go_on(bytes.end.saturating_sub(bytes.start).try_into().unwrap_or(u32::MAX))
+    }
+
+    /// For the requests of an asynchronous read. The kernel ends such a read at its remembered size, but rounds the length up to
+    /// whole requests.
+    pub fn reader(self, bytes: Range<u64>, remembered_size: Option<u64>) -> StepReader {
+        let (Range { start, end }, unit) = (bytes, (self.max_pages * self.page.bytes()) as u64);
+        let explains = |&size: &u64| {
+            size < end && size.saturating_sub(start).checked_next_multiple_of(unit) == Some(end - start)
+        };
+        let mut reader = StepReader::new(start..end);
+        reader.cut = remembered_size.filter(explains).map(|size| Cut { end, size });
+        reader
     }
 
     /// Whether a call with a single buffer can.
