@@ -23,6 +23,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     metric,
     read_file,
@@ -39,6 +40,7 @@ from harness.transfers import (
     require_32_bit_calls,
     transfer_with_32_bits,
 )
+from test_inspected_callers import write_through_ring
 from test_split_calls import buffer_with_late_tail, up
 
 LENGTH, THEIRS = 3 * MIB, b"t" * (5 * MIB + 1)
@@ -268,3 +270,19 @@ def test_a_killed_appender_that_has_not_been_reaped_holds_up_no_remount(lab: Lab
     os.waitid(os.P_PID, appending.pid, os.WEXITED | os.WNOWAIT)
     remount = lab.catena("remount", lab.path(0), check=False)
     expect(remount.status == 0, remount.stderr)
+
+
+def test_an_append_that_is_longer_than_the_mounts_memory_is_stored_whole(lab: Lab) -> None:
+    lab.up("--flag=mount=--call-memory-mib=48")
+    record = os.urandom(50 * MIB)
+    expect_appended(lab, os.write(open_outdated_log(lab, os.O_APPEND), record), record)
+
+
+@known_issue("failed-long-append-leaves-its-first-bytes")
+def test_a_long_append_through_a_reused_entry_that_the_quota_refuses_leaves_nothing(lab: Lab) -> None:
+    lab.up()
+    lab.admin("quota", "--bytes", "30M")
+    descriptor = os.open(lab.path(0, "log"), os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    outcome = write_through_ring(lab, descriptor, b"r" * 40 * MIB, 0, os.RWF_APPEND, "entry", Ring.BY_WORKER)
+    assert outcome == -errno.EDQUOT
+    expect(not (found := read_file(lab.path(1, "log"))), f"the append left {summary(found)}")

@@ -28,7 +28,6 @@ from harness import (
 OLD, NEW = b"old", b"new"
 
 
-@known_issue("failed-long-append-leaves-its-first-bytes")
 def test_a_long_append_that_the_quota_refuses_leaves_nothing_in_the_log(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("log")
@@ -40,7 +39,6 @@ def test_a_long_append_that_the_quota_refuses_leaves_nothing_in_the_log(lab: Lab
     expect(size in (0, 40 * MIB), f"the append gave {outcome!r}, and left {size} bytes")
 
 
-@known_issue("failed-long-append-leaves-its-first-bytes")
 def test_a_long_append_whose_host_dies_is_whole_or_absent(lab: Lab) -> None:
     lab.up(mounts=3)
     here, there, _ = lab.paths("log")

@@ -30,7 +30,7 @@ use crate::fuse::slots::{SLOT_COUNT, Slot};
 use crate::fuse::{Device, Request, is_linux_at_least};
 use crate::gate::Gate;
 use crate::kernel::write_backs::KEEPS_PAGES_IN_WRITE_BACK;
-use crate::memory::{HeldRequest, Memory};
+use crate::memory::{HeldRequest, Memory, Overdraft};
 use crate::serving::Event;
 use crate::spin::Spin;
 use crate::split::Part;
@@ -393,7 +393,10 @@ impl Workers {
         if let Some(write) = part.filter(Part::is_write) {
             held = self.join_write(write, held, &call)?;
         }
-        let answer = self.memory.open(held, &mut call, |bytes, zero_copy, call| {
+        // Only writes wait for memory here, and one that is no program's is a write-back.
+        let overdraft =
+            || part.map_or(Overdraft::Unlimited, |_| Overdraft::Reserve(self.adapter.inode(header.node)));
+        let answer = self.memory.open(held, overdraft, &mut call, |bytes, zero_copy, call| {
             let mut request = Request::parse(bytes)?;
             if header.opcode == opcode::SETLKW
                 && request.arguments.clone().take::<LockIn>()?.lock.kind == libc::F_UNLCK

@@ -33,7 +33,12 @@ impl Core {
     ) -> Result<u64> {
         state.shared.last_used = Moment::now();
         if bytes.len() >= MIN_DIRECT_BYTES {
-            return self.append_directly(inode, state, bytes, may_return_early);
+            return self.append_directly(
+                inode,
+                state,
+                || catena_types::Buffer::copy_of(bytes).freeze(),
+                may_return_early,
+            );
         }
         match may_return_early
             .then(|| self.writes.append_budget.try_take(bytes.len() + OVERHEAD_BYTES))

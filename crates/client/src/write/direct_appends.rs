@@ -18,6 +18,7 @@ use catena_wire::meta::{self, Operation, Placement, PlacementOutcome, Reply, Ser
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use super::ZeroCopyBuffer;
 use super::pending_appends::{EarlierAppends, Record};
 use super::shared::in_parallel;
 use crate::budget::Credit;
@@ -68,6 +69,7 @@ impl Core {
         file: &OpenFile,
         state: &mut Guard<'_>,
         bytes: &[u8],
+        zero_copy: Option<&ZeroCopyBuffer>,
     ) -> Result<u64> {
         let too_long = |limit| Error::new(Errno::MSGSIZE, format!("one append can have at most {limit}"));
         if bytes.len() as u64 > meta::MAX_DIRECT_APPEND_BYTES {
@@ -77,7 +79,9 @@ impl Core {
         self.committing(&file.inode, state, Self::step_down)?;
         file.inode.wait_while(state, |state| state.pending_appends.keeps_lost_records())?;
         file.check_writes(state)?;
-        match self.append_directly(&file.inode, state, bytes, false) {
+        let own_bytes =
+            || zero_copy.map_or_else(|| Buffer::copy_of(bytes).freeze(), |it| it.bytes.slice_ref(bytes));
+        match self.append_directly(&file.inode, state, own_bytes, false) {
             Err(error) if error.is(meta::Error::Invalid) => {
                 Err(too_long("16 MiB until the meta servers have been upgraded"))
             }
@@ -90,11 +94,11 @@ impl Core {
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
-        bytes: &[u8],
+        own_bytes: impl FnOnce() -> Bytes,
         may_return_early: bool,
     ) -> Result<u64> {
         let errors = state.errors.counts();
-        let bytes = Guard::unlocked(state, || Buffer::copy_of(bytes).freeze());
+        let bytes = Guard::unlocked(state, own_bytes);
         let credit = self.credit_for_direct(inode, state, bytes.len())?;
         let earlier = state.pending_appends.for_append();
         let (oldest, may_return_early) = (earlier.oldest, may_return_early && credit.is_some());

@@ -158,7 +158,7 @@ impl Client {
         })
     }
 
-    /// A write or an append of at most 16 MiB.
+    /// An append, or a write of at most 16 MiB.
     pub fn write_for_kernel(
         &self,
         handle: Handle,
@@ -166,12 +166,17 @@ impl Client {
         bytes: &[u8],
         mut write_options: WriteOptions,
     ) -> Result<()> {
-        if bytes.len() > MAX_STEP_BYTES {
+        let position = if bytes.len() <= MAX_STEP_BYTES {
+            Position::FromKernel(kernel_offset)
+        } else if (kernel_offset.write_kind)() == WriteKind::Append {
+            write_options.moved.inspect(|moved| moved());
+            Position::End
+        } else {
             return Err(Errno::INVAL.into());
-        }
+        };
         self.change(handle, |file| {
             write_options.accepted.take_if(|_| file.options.sync || write_options.ends_with_sync);
-            self.core.write(file, Position::FromKernel(kernel_offset), bytes, write_options).map(drop)
+            self.core.write(file, position, bytes, write_options).map(drop)
         })
     }
 
@@ -193,8 +198,8 @@ impl Client {
         drop(state);
         let outcome = change(&file).map_err(Error::for_open_file);
         let value = outcome.inspect_err(|error| {
-            // `EAGAIN` refuses a write of unknown kind before it begins, so the handle stays usable.
-            if !error.is_errno(Errno::AGAIN) {
+            // These refuse a write before it begins, so the handle stays usable.
+            if !error.is_errno(Errno::AGAIN) && !error.is_errno(Errno::MSGSIZE) {
                 file.record_write_error(error);
             }
         })?;
@@ -320,7 +325,7 @@ impl Core {
                 self.become_appender(file, state)?;
             }
             if write.bytes.len() > MAX_STEP_BYTES {
-                return self.append_whole(file, state, write.bytes);
+                return self.append_whole(file, state, write.bytes, write.write_options.zero_copy);
             }
             self.lease_to_buffer(&file.inode, state, write.want, write.unsynced())?;
             file.check_writes(state)?;

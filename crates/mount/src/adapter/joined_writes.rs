@@ -15,7 +15,7 @@ use super::write::Joined;
 use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::calls::Call;
 use crate::kernel::refusals::Place;
-use crate::memory::{HeldRequest, Memory};
+use crate::memory::{HeldRequest, Memory, Staging};
 use crate::split::callers::{Hints, SAMPLE_BYTES, Seen, WaitingCall, is_synchronous};
 use crate::split::plan::{Caller, Facts, Plan, plan};
 use crate::split::progress::Progress;
@@ -59,6 +59,10 @@ impl Adapter {
         Joining::new(self, node, part, held, call, memory)
             .serve(reply)
             .inspect_err(|_| _ = self.sizes.change(node, |it| it.fail_write(part.header.unique)))
+    }
+
+    pub fn inode(&self, node: u64) -> InodeId {
+        self.nodes.inode(node)
     }
 
     /// For a part that a dead process has left unanswered: the count to answer with, if that process had written it.
@@ -341,14 +345,20 @@ impl<'work> Joining<'work> {
         let mut long_append = None;
         let to_assemble =
             steps.iter().filter(|step| self.in_place(step).is_none()).map(|step| step.end - step.start);
-        self.credit
-            .set(Some(self.memory.take_for_joining(to_assemble.max().unwrap_or(0) as usize, self.call)?));
+        let longest = to_assemble.max().unwrap_or(0) as usize;
+        self.credit.set(self.memory.take_for_joining(longest, InodeId(part.header.node), self.call)?);
         for (index, step) in steps.iter().enumerate() {
             let buffer = self.assemble(step, long_append.is_none())?;
             let bytes = step.start..step.start + buffer.bytes.len() as u64;
             let joined = part.for_bytes(&bytes);
             if index == 0 && steps.len() > 1 {
                 kind = kind.or_else(|| Some(adapter.classify_joined(node, &joined, &buffer.bytes)));
+                if kind == Some(WriteKind::Append)
+                    && bytes == *step
+                    && self.append_whole(&buffer.bytes, steps)?
+                {
+                    return Ok(());
+                }
                 if kind != Some(WriteKind::Offset) {
                     long_append =
                         Some(adapter.client.begin_long_append(Handle(part.transfer.handle)).errno()?);
@@ -373,6 +383,41 @@ impl<'work> Joining<'work> {
             kind = kind.filter(|&kind| kind == WriteKind::Append).or(Some(WriteKind::Offset));
         }
         Ok(())
+    }
+
+    /// Stores an append of several steps, of which `first` has the first one's bytes, so that no failure leaves a part of it.
+    /// Returns false, having changed nothing, if there is no room to collect it, or meta's release takes no such record.
+    fn append_whole(&self, first: &[u8], steps: &[Range<u64>]) -> Result<bool> {
+        let (Self { adapter, node, part, .. }, start) = (self, steps[0].start);
+        let mut staging = Staging::new(self.memory, (steps[steps.len() - 1].end - start) as usize);
+        staging = staging.and_then(|mut it| it.extend(first).map(|()| it));
+        for step in &steps[1..] {
+            let bytes = self.assemble(step, true)?.bytes;
+            staging = staging.and_then(|mut it| it.extend(&bytes).map(|()| it));
+            if staging.is_err() || (bytes.len() as u64) < step.end - step.start {
+                break;
+            }
+        }
+        let staged = staging.and_then(Staging::finish);
+        let Ok(bytes) = staged.inspect_err(|error| {
+            tracing::warn!("a long append is written in steps, because it cannot be collected: {error}")
+        }) else {
+            return Ok(false);
+        };
+        let whole = part.for_bytes(&(start..start + bytes.len() as u64));
+        let record = ZeroCopyBuffer { memory_bytes: bytes.len(), bytes };
+        let note = || self.written.set(whole.bytes().end);
+        match adapter.write_joined(
+            *node,
+            &whole,
+            &record.bytes,
+            Some(&record),
+            Joined::Yes(Some(WriteKind::Append)),
+            &note,
+        ) {
+            Err(Errno::MSGSIZE) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     /// The step's bytes, if one request has them all in memory.

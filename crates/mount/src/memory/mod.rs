@@ -6,13 +6,18 @@
 //!
 //! - A write's bytes arrive with it, and to stop receiving would stop every other call too. So a write
 //!   that is over the budget waits in a temporary file.
+//! - When writes hold all of their budget and none finishes, each volume has a reserve, so that one which is down stops no
+//!   other. Write-backs then go over the budget: the stalled writes may be waiting for another host, and that host for
+//!   those write-backs. The kernel's limit on modified pages bounds them.
 //! - When reads hold all of their budget and none finishes, they give it back and start over in a small
 //!   budget of their own, where they may take as long as they need. Reads of a dead chain can hold that for
 //!   good, so the others meanwhile take turns in a third budget, in case their own delay is over. The turns
 //!   grow longer while the same reads take them, so that one which is merely slow still finishes.
 
 mod request_buffer;
+mod staging;
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
@@ -22,10 +27,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use catena_client::{Budget, Credit, ZeroCopyBuffer};
+use catena_types::InodeId;
+use catena_wire::meta::VolumeId;
+use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 
 pub use self::request_buffer::RequestBuffer;
 use self::request_buffer::{HEADER_BYTES, RequestBuffers};
+pub use self::staging::Staging;
 use crate::calls::{Call, ReadBudget};
 use crate::fuse::MAX_DATA_BYTES;
 
@@ -33,7 +42,7 @@ use crate::fuse::MAX_DATA_BYTES;
 const SMALL_BYTES: usize = 68 << 10;
 const SPARE_BUFFER_BYTES: usize = 64 << 20;
 const STALLED_READ_BUDGET_BYTES: usize = 32 << 20;
-/// If no read has taken or returned memory for this long, the reads that hold it count as stalled.
+/// If nothing has been taken from a budget or returned to it for this long, the calls that hold it count as stalled.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 /// Enough for the longest read and the longest write.
 pub const MIN_MIB: u32 = 48;
@@ -46,7 +55,17 @@ pub struct Memory {
     retries: Arc<Budget>,
     writes: Arc<Budget>,
     joined_writes: Arc<Budget>,
-    joined_reads: Arc<Budget>,
+    /// For bytes that wait for a caller's later parts.
+    kept: Arc<Budget>,
+    reserves: Mutex<HashMap<VolumeId, Arc<Budget>>>,
+}
+
+/// What a write may take while its budget is stalled.
+#[derive(Clone, Copy)]
+pub enum Overdraft {
+    /// The reserve of this file's volume.
+    Reserve(InodeId),
+    Unlimited,
 }
 
 /// The bytes of a request that has been received and not yet served.
@@ -79,27 +98,53 @@ impl HeldRequest {
 }
 
 impl Memory {
-    /// Reads, writes, joined reads and joined writes each get half of `bytes`. The client may keep `zero_copy_bytes` of what writes arrive in.
+    /// Reads, writes, joined writes and kept bytes each get half of `bytes`. The client may keep `zero_copy_bytes` of what writes arrive in.
     pub fn new(bytes: usize, zero_copy_bytes: usize) -> Self {
         Self {
             buffers: RequestBuffers::new(zero_copy_bytes.saturating_add(SPARE_BUFFER_BYTES)),
             reads: Budget::timed(bytes / 2),
             stalled_reads: Budget::new(STALLED_READ_BUDGET_BYTES),
             retries: Budget::timed(MAX_DATA_BYTES.next_power_of_two()),
-            writes: Budget::new(bytes / 2),
-            joined_writes: Budget::new(bytes / 2),
-            joined_reads: Budget::new(bytes / 2),
+            writes: Budget::timed(bytes / 2),
+            joined_writes: Budget::timed(bytes / 2),
+            kept: Budget::new(bytes / 2),
+            reserves: Mutex::default(),
         }
     }
 
     /// Memory in which to join the parts of a write. Later parts can hold all of the other writes' budget until they are joined.
-    pub fn take_for_joining(&self, bytes: usize, call: &Call) -> Result<Credit> {
-        self.joined_writes.take_with(bytes.next_power_of_two(), |_| check_interrupt(call))
+    pub fn take_for_joining(&self, bytes: usize, inode: InodeId, call: &Call) -> Result<Option<Credit>> {
+        self.take_for_write(&self.joined_writes, bytes.next_power_of_two(), Overdraft::Reserve(inode), call)
     }
 
-    /// Memory in which a read's bytes wait for its later parts. That can take any time, so no read waits for this memory.
+    fn take_for_write(
+        &self,
+        budget: &Arc<Budget>,
+        bytes: usize,
+        overdraft: Overdraft,
+        call: &Call,
+    ) -> Result<Option<Credit>> {
+        let overdraw = || match overdraft {
+            Overdraft::Unlimited => Some(None),
+            Overdraft::Reserve(inode) => {
+                let mut reserves = self.reserves.lock();
+                let reserve =
+                    reserves.entry(VolumeId::of(inode)).or_insert_with(|| Budget::new(MAX_DATA_BYTES));
+                reserve.try_take(bytes).map(Some)
+            }
+        };
+        let taken = budget.take_with(bytes, |_| {
+            match (budget.idle_time() > STALLED_AFTER).then(overdraw).flatten() {
+                Some(credit) => Err(Ok(credit)),
+                None => check_interrupt(call).map_err(Err),
+            }
+        });
+        taken.map_or_else(|outcome| outcome, |credit| Ok(Some(credit)))
+    }
+
+    /// Memory in which a call's bytes wait for its later parts. That can take any time, so no call waits for this memory.
     pub fn try_take_for_later_parts(&self, bytes: usize) -> Option<Credit> {
-        self.joined_reads.try_take(bytes.next_power_of_two())
+        self.kept.try_take(bytes.next_power_of_two())
     }
 
     /// Keeps the first `length` bytes of `buffer`. Waits only if no temporary file can be written.
@@ -133,6 +178,7 @@ impl Memory {
     pub fn open<T>(
         &self,
         held: HeldRequest,
+        overdraft: impl FnOnce() -> Overdraft,
         call: &mut Call,
         serve: impl FnOnce(&[u8], Option<&ZeroCopyBuffer>, &mut Call) -> Result<T>,
     ) -> Result<T> {
@@ -140,8 +186,12 @@ impl Memory {
             HeldRequest::Copied(bytes) => serve(&bytes, None, call),
             HeldRequest::InPlace { ref zero_copy, .. } => serve(&zero_copy.bytes, Some(zero_copy), call),
             HeldRequest::Spilled { file, length } => {
-                let _credit =
-                    self.writes.take_with(RequestBuffer::resident_for(length), |_| check_interrupt(call))?;
+                let _credit = self.take_for_write(
+                    &self.writes,
+                    RequestBuffer::resident_for(length),
+                    overdraft(),
+                    call,
+                )?;
                 let mut buffer = self.buffers.take()?;
                 buffer.touched(length);
                 buffer.shrink_to(length);
@@ -243,8 +293,12 @@ fn check_interrupt(call: &Call) -> Result<()> {
 }
 
 /// `/var/tmp` is on a disk even where `/tmp` is memory.
+fn temporary_file() -> std::io::Result<File> {
+    tempfile::tempfile_in(std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()))
+}
+
 fn spill(bytes: &[u8]) -> std::io::Result<File> {
-    let mut file = tempfile::tempfile_in(std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()))?;
+    let mut file = temporary_file()?;
     file.write_all(bytes)?;
     Ok(file)
 }
@@ -286,7 +340,7 @@ mod tests {
             let whole = |bytes: &[u8], _: Option<&ZeroCopyBuffer>, _: &mut Call| {
                 Ok(bytes == vec![number; MAX_DATA_BYTES])
             };
-            assert_eq!(memory.open(held, &mut begin(&calls, 0), whole), Ok(true));
+            assert_eq!(memory.open(held, || Overdraft::Unlimited, &mut begin(&calls, 0), whole), Ok(true));
         }
     }
 
