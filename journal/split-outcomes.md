@@ -39,4 +39,5 @@ The kernel sends a write's parts under the inode lock, so no other write comes b
 
 ## Cost
 
-Each write reads its caller's `status` in `/proc`, from a file that stays open.
+Each write reads its caller's `status` in `/proc`, from a file that stays open. One such `pread` took 10 µs of processor time, as the mean of 50,000 from Python on a busy virtual machine.
+The effect on a whole write was not measured.

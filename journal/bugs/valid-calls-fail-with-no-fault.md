@@ -13,7 +13,7 @@ directory gives `ESTALE` if the files are replaced twice during the call.
 `ftruncate` also works after a quota has refused a write. After other failed writes the file's contents are in doubt, and the error stays.
 
 **What is left to the kernel.** `fuse_write_flags` (`fs/fuse/file.c:1180` in Linux 7.3.11) omits `RWF_APPEND`, and `fuse_do_truncate` sends what `ftruncate` sends. So a call exactly at a remembered size that is out of date
-gives `EINTR` once if its arguments cannot be found: an io_uring entry that has been reused, an `io_submit` that has returned, `IORING_OP_FTRUNCATE`, or a 32-bit `ftruncate`.
+gives `EINTR` once if its arguments cannot be found: an io_uring entry that has been reused, an `io_submit` that has returned, or `IORING_OP_FTRUNCATE`.
 Accepting those [put bytes in the wrong place](hidden-append-landed-in-the-wrong-place.md), and `fuse_dev_do_write` rejects the error numbers that would restart the call unseen.
 The `ESTALE` remains because the kernel repeats a call only once (`retry_estale`).
 
