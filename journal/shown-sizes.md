@@ -26,6 +26,29 @@ The code is `mount/src/adapter/sizes/showing.rs`, `RememberedSize::may_miss` and
 
 Meta does not know of an owner's buffered growth, so a client also announces in the background for a call that was interrupted.
 
+## Copies
+
+The kernel cuts a copy to its size before it asks, and takes no longer answer. So a copy that a write has overtaken can only end early, or fail.
+
+| Option | Verdict |
+|---|---|
+| Refuse every copy of the last chunk if the file has grown | A copy of a busy log would keep failing, and not every program repeats it after `EINTR`. |
+| Copy all the bytes, and report the kernel's count | The caller believes the count. |
+| **Refuse only if a write has crossed the kernel's size** | Chosen. Only an owner writes across the end, and its commit says already whether it replaced bytes. Growth past the size before a truncate counts too. |
+
+## Keeping the inflated size from appends
+
+| Option | Verdict |
+|---|---|
+| Only refuse the append | The kernel checks `RLIMIT_FSIZE` first, and sends `SIGXFSZ`. It stays as the last resort. |
+| Hold the inode lock if `/proc` shows `O_APPEND` or a limit | It takes a scan of all processes within 1.5 s, and misses `RWF_APPEND`. |
+| **Hold it for every file that is open for writing** | Chosen, although calls behind that lock cannot be killed. |
+
+## The checks
+
+The [model](settled-sizes.md#the-model) has lookups, reads and inflation too, and checks that no call has shown more than the kernel's size. It finds the mistakes about lookups, appends, overtaken writes and reads when they are planted,
+and it found [one more](bugs/lowering-without-the-lock-could-raise-the-size.md). `testing/regressions/test_random_reads.py` compares every way to read with `pread` on real mounts. Both its seeds fail on release 0.2.0.
+
 ## What was wrong on the way
 
 A worker counted a write as in flight until it had been parked and woken again, which can take ten seconds. That only delayed the forgetting of passed sizes before, but would have made most truncates seem to overtake a write.

@@ -14,6 +14,6 @@ The writes were lost, and the writer got `EIO`, although no program had used the
 The tester saw `access` and `chmod` take the lease too, as in the previous release. That stays: they are a program's use of the file, and the mount cannot tell the kernel's request for them from that for a `stat`.
 
 **Cost.** A request and an error are new in protocol 8. For each such file, the mount makes up to two more calls a second while the writer is silent.
-Until the first of them after the writer's return, [a read can stop at the old end](false-end-of-file-at-the-remembered-size.md) of a file that the writer extended while this host was cut off.
+Using the published size [caused another bug](returning-follower-misses-a-silent-writers-growth.md).
 
 **Test.** `test_a_host_that_only_has_a_file_open_leaves_a_cut_off_writer_its_writes` in `testing/regressions/test_write_guarantees.py`.

@@ -10,9 +10,9 @@
 After 25 attempts the mount answers the fault anyway. The page then serves `sendfile` too, without a request, until the punch has returned and a settle has dropped it.
 
 **Fix.** The same happened whenever the caller of a `chmod` or a truncate waited that long for a core. The read now waits for a thread that is runnable.
+A punch, and a `ZERO_RANGE` with `FALLOC_FL_KEEP_SIZE`, lower the size before they change the file, as `lseek` does.
 
-**What remains.** A holder of the lock that does wait for the page: a punch, a `ZERO_RANGE`, or by the code a truncate that could keep no lease. A `sendfile` whose thread cannot be inspected counts as a fault.
+**What remains.** A `ZERO_RANGE` that may extend the file, during which the kernel ignores sizes (`FUSE_I_SIZE_UNSTABLE`). By the code, also another host's truncate during the punch, and a truncate that could keep no lease.
 Waiting would never end. Failing the read would kill a correct program with `SIGBUS`, at an address inside the file, even if nobody calls `sendfile`.
-A punch could lower the size before it is answered, as `lseek` does. That has not been built, and would not cover the calls during which the kernel ignores sizes (`FUSE_I_SIZE_UNSTABLE`).
 
-**Test.** `test_sendfile_gives_no_zeros_beside_a_fault_and_a_starved_chmod` in `testing/regressions/test_remembered_size.py`. `test_sendfile_gives_no_zeros_beside_a_fault_and_a_punch` there is expected to fail.
+**Test.** `test_sendfile_gives_no_zeros_beside_a_fault_and_a_starved_chmod` and `test_sendfile_gives_no_zeros_beside_a_fault_and_a_punch` in `testing/regressions/test_remembered_size.py`. The case `ZERO_RANGE` is expected to fail.

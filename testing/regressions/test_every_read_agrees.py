@@ -1,6 +1,7 @@
 """Copies, asynchronous reads, `sendfile` and mappings end where `pread` does."""
 
 import contextlib
+import ctypes
 import itertools
 import os
 import signal
@@ -9,10 +10,12 @@ from pathlib import Path
 
 import pytest
 from harness import (
+    CHUNK,
     MIB,
     PAGE,
     AsyncIo,
     Lab,
+    Mapping,
     checked,
     eventually,
     expect,
@@ -166,3 +169,52 @@ def test_a_lookup_does_not_undo_a_raise(lab: Lab) -> None:
         os.pwritev(ours, [b"o"], 0, os.RWF_APPEND)
     found = read_file(there)
     expect(found == b"to" * 150, f"of 300 records the log has {len(found)}")
+
+
+@pytest.mark.parametrize("writing_host", [0, 1])
+@pytest.mark.parametrize("start", [0, CHUNK])
+def test_a_copy_has_all_of_a_write_that_crosses_the_old_end(lab: Lab, writing_host: int, start: int) -> None:
+    def version(number: int) -> bytes:
+        return bytes([number]) * (100 + number)
+
+    lab.up()
+    write_file(lab.path(0, "file"), version(1), start)
+    writer, source = (
+        os.open(lab.path(writing_host, "file"), os.O_WRONLY),
+        os.open(lab.path(0, "file"), os.O_RDONLY),
+    )
+    target, before = os.open(lab.path(0, "copy"), os.O_RDWR | os.O_CREAT), min(start, 10)
+    writes = in_process(
+        lambda: [(os.pwrite(writer, version(it), start), time.sleep(0.002)) for it in range(2, 120)]
+    )
+    while not writes.has_ended():
+        last_chunk = os.pread(target, os.copy_file_range(source, target, MIB, start - before, 0), 0)[before:]
+        expect(not last_chunk or last_chunk == version(last_chunk[0]), f"the copy has {summary(last_chunk)}")
+    writes.result()
+
+
+@pytest.mark.parametrize("writing_host", [0, 1])
+@pytest.mark.parametrize("flags", [0, os.O_APPEND])
+def test_no_copy_of_a_growing_log_is_refused(lab: Lab, writing_host: int, flags: int) -> None:
+    lab.up()
+    writer = os.open(lab.path(writing_host, "log"), os.O_WRONLY | os.O_CREAT | flags)
+    source, target = (
+        os.open(lab.path(0, "log"), os.O_RDONLY),
+        os.open(lab.path(0, "copy"), os.O_WRONLY | os.O_CREAT),
+    )
+    writes = in_process(lambda: [(os.write(writer, b"record"), time.sleep(0.001)) for _ in range(300)])
+    while not writes.has_ended():
+        offsets = [ctypes.byref(ctypes.c_long(0)) for _ in range(2)]
+        count = libc.copy_file_range(source, offsets[0], target, offsets[1], ctypes.c_long(MIB), 0)
+        expect(count % 6 == 0, f"the copy gives {count}, and error {ctypes.get_errno()}")
+    writes.result()
+
+
+def test_tar_archives_stores_that_have_not_been_written_back(lab: Lab) -> None:
+    lab.up()
+    array, data = os.open(lab.path(0, "array"), os.O_RDWR | os.O_CREAT), os.urandom(MIB)
+    os.ftruncate(array, MIB)
+    Mapping(array, MIB).store(0, data)
+    # Its read writes the stores back, which changes the times, so it exits with 1.
+    lab.run("tar", "--sparse", "-cf", lab.scratch / "archive", "-C", lab.path(0), "array", check=False)
+    expect(data in read_file(lab.scratch / "archive"), "tar has taken the file for a hole")

@@ -116,7 +116,6 @@ def test_a_user_may_change_an_open_file_that_another_host_has_given_her(lab: Lab
     expect(outcome is None, f"{call} gives {outcome!r}")
 
 
-@known_issue("read-only-remount-breaks-shortened-files")
 @pytest.mark.parametrize("options", ["remount,ro", "remount,bind,ro", "bind,ro"])
 def test_a_mount_that_was_made_read_only_reads_a_file_that_another_host_shortens(
     lab: Lab, options: str
@@ -136,12 +135,14 @@ def test_a_mount_that_was_made_read_only_reads_a_file_that_another_host_shortens
     expect(sizes == [3] * 3, f"stat, read and sendfile give {sizes}")
 
 
-@known_issue("returning-follower-misses-a-silent-writers-growth")
-def test_a_restarted_mount_gives_no_false_end_of_file_while_the_files_writer_is_silent(lab: Lab) -> None:
+@pytest.mark.parametrize("mode", [os.O_RDONLY, os.O_RDWR])
+def test_a_restarted_mount_gives_no_false_end_of_file_while_the_files_writer_is_silent(
+    lab: Lab, mode: int
+) -> None:
     lab.up(mounts=3)
     here, there, _ = lab.paths("log")
     write_file(here, b"first")
-    log, reader = os.open(there, os.O_WRONLY | os.O_APPEND), os.open(here, os.O_RDONLY)
+    log, reader = os.open(there, os.O_WRONLY | os.O_APPEND), os.open(here, mode)
     lab.signal(signal.SIGSTOP, "mount-0")
     os.write(log, b"second")  # It returns once the reader's lease has ended.
     os.fsync(log)

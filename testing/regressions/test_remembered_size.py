@@ -222,9 +222,17 @@ def test_sendfile_gives_no_zeros_beside_a_fault_and_a_starved_chmod(lab: Lab) ->
     assert fault.result() == b"a" * 10
 
 
-@known_issue("sendfile-gives-zeros-beside-a-fault-and-a-punch")
-def test_sendfile_gives_no_zeros_beside_a_fault_and_a_punch(lab: Lab) -> None:
-    punch_hole_and_keep_size = 3
+@pytest.mark.parametrize(
+    "mode",
+    [
+        pytest.param(0x03, id="PUNCH_HOLE"),
+        pytest.param(0x11, id="ZERO_RANGE with KEEP_SIZE"),
+        pytest.param(
+            0x10, id="ZERO_RANGE", marks=known_issue("sendfile-gives-zeros-beside-a-fault-and-a-punch")
+        ),
+    ],
+)
+def test_sendfile_gives_no_zeros_beside_a_fault_and_a_punch(lab: Lab, mode: int) -> None:
     lab.up()
     for turn in range(20):
         descriptor, mapping = shortened_elsewhere(lab, f"file-{turn}")
@@ -233,7 +241,7 @@ def test_sendfile_gives_no_zeros_beside_a_fault_and_a_punch(lab: Lab) -> None:
         lab.signal(signal.SIGSTOP, "mount-0")
         fault = in_thread(mapping.try_load, 0, 10).settle(0.05)
         copy = in_thread(sent, descriptor, 0, PAGE).settle(0.05)
-        punch = in_thread(libc.fallocate, descriptor, punch_hole_and_keep_size, 20, 1).settle(0.05)
+        punch = in_thread(libc.fallocate, descriptor, mode, 20, 1).settle(0.05)
         lab.signal(signal.SIGCONT, "mount-0")
         assert (fault.result(), punch.result()) == (b"a" * 10, 0)
         expect(copy.result() == b"a" * 10, f"of ten bytes, sendfile gives {summary(copy.result())}")

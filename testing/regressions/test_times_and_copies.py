@@ -4,6 +4,7 @@ import mmap
 import os
 import time
 
+import pytest
 from harness import (
     CHUNK,
     MIB,
@@ -55,8 +56,12 @@ def test_the_times_of_a_shared_file_stand_still_while_nobody_writes_it(lab: Lab)
         expect(moved == 0, f"with no write, mtime has moved by {moved} ns")
 
 
-@known_issue("copy-into-a-once-mapped-file-tears-chunks")
-def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "length", [CHUNK, pytest.param(CHUNK - 1, marks=known_issue("copy-into-a-once-mapped-file-tears-chunks"))]
+)
+def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped(
+    lab: Lab, length: int
+) -> None:
     lab.up()
     here, there = lab.paths("target")
     for name in "A", "B":
@@ -69,12 +74,12 @@ def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_m
     def copy_by_turns() -> None:
         target = os.open(here, os.O_WRONLY)
         for name in "AB" * 10:
-            assert os.copy_file_range(os.open(lab.path(0, name), os.O_RDONLY), target, CHUNK, 0, 0) == CHUNK
+            assert os.copy_file_range(os.open(lab.path(0, name), os.O_RDONLY), target, length, 0, 0) == length
 
     reader, copies = os.open(there, os.O_RDONLY), in_thread(copy_by_turns)
     while not copies.has_ended():
-        found = os.pread(reader, CHUNK, 0)
-        expect(found.count(found[:1]) == CHUNK, f"a read gives {summary(found)}")
+        found = os.pread(reader, length, 0)
+        expect(found.count(found[:1]) == length, f"a read gives {summary(found)}")
     copies.result()
 
 

@@ -203,6 +203,11 @@ impl Client {
         Ok(Attributes::new(inode.id, &attributes))
     }
 
+    /// Whether this host's mappings may have stores that the attributes do not show yet.
+    pub fn may_have_stores(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().may_have_stores())
+    }
+
     /// A change of size through a handle whose writes have failed is refused. After a failed write the kernel truncates
     /// to the size that it last knew, which could remove other hosts' data.
     pub fn setattr(

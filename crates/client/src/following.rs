@@ -6,7 +6,7 @@
 //! A client with a cached or owned lease follows at no cost, since nobody else can write. It tells meta when it gives
 //! that lease up. A writer likewise pays nothing until meta says that another client follows.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,10 +41,13 @@ pub(crate) struct Following {
     late_announcement: Option<bool>,
     /// When this client last set the size. The size in an earlier notice may be too large.
     pub resized: Serial,
+    /// See [`InodeInfo::rewritten_size`]. This includes the writes that meta does not know of yet.
+    pub rewritten_size: u64,
 }
 
 impl Following {
-    pub fn adopt(&mut self, info: &InodeInfo) {
+    pub fn adopt(&mut self, info: &InodeInfo, is_owner: bool) {
+        self.rewritten_size = info.rewritten_size.max(if is_owner { self.rewritten_size } else { 0 });
         self.is_followed = info.is_followed || info.serial < self.queried;
     }
 
@@ -115,6 +118,12 @@ impl Client {
         Ok(true)
     }
 
+    /// Whether `size`, which the followed file has had, may by now lie inside a single write.
+    pub fn may_be_inside_a_write(&self, inode: InodeId, size: u64) -> Result<bool> {
+        let latest = self.published_attributes(inode)?.size;
+        Ok(size < latest.min(self.core.inode(inode)?.state.lock().following.rewritten_size))
+    }
+
     /// Whether any handle follows the file's size.
     pub fn is_following(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().following.handles > 0)
@@ -128,16 +137,19 @@ impl Client {
             .is_some_and(|inode| inode.session.is_running_out() && inode.state.lock().following.handles > 0)
     }
 
-    /// All such files, and whether each is open for appending.
-    pub fn files_that_may_miss_sizes(&self) -> BTreeMap<InodeId, bool> {
-        let mut files = BTreeMap::new();
+    /// All such files.
+    pub fn files_that_may_miss_sizes(&self) -> BTreeSet<InodeId> {
+        let mut files = BTreeSet::new();
         if self.core.sessions.all().iter().any(|session| session.is_running_out()) {
-            for file in self.core.handles.all() {
-                files.insert(file.inode.id, file.inode.state.lock().appenders.is_any());
-            }
+            files.extend(self.core.handles.all().iter().map(|file| file.inode.id));
         }
-        files.retain(|&inode, _| self.may_miss_sizes(inode));
+        files.retain(|&inode| self.may_miss_sizes(inode));
         files
+    }
+
+    /// Whether one of this client's handles was opened to append, or has appended.
+    pub fn has_appender(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().appenders.is_any())
     }
 
     /// Follows the file again if this client should, and meta may not know: the session has expired, or was a

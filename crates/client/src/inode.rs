@@ -360,7 +360,7 @@ impl State {
         self.is_immutable = info.is_immutable;
         self.recently_used = true;
         self.names |= info.names;
-        self.following.adopt(info);
+        self.following.adopt(info, self.owner.is_some() || self.committing_epoch.is_some());
         self.execution.adopt(info);
         self.reported_loss = self.reported_loss.max(info.reported_loss);
         self.unlinked |= info.attributes.links == 0;
@@ -526,6 +526,7 @@ mod tests {
             has_dirty_tail: false,
             has_passed_no_stores: false,
             is_executed: false,
+            rewritten_size: 0,
         }
     }
 

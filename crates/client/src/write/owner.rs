@@ -65,6 +65,9 @@ impl State {
         let (grows, overwrites) = (end > attributes.size, start < attributes.size);
         attributes.size = attributes.size.max(end);
         (attributes.modified, attributes.changed) = (now, attributes.changed.max(now));
+        if grows && overwrites {
+            self.following.rewritten_size = end;
+        }
         if let Some(owner) = &mut self.owner {
             owner.unsynced_since.get_or_insert_with(Moment::now);
             owner.changes += 1;

@@ -56,6 +56,10 @@ pub struct Followers {
     announcers: BTreeSet<ClientId>,
     /// The furthest end that has been announced of a write under a range lease.
     buffered_size: u64,
+    /// See [`catena_wire::meta::InodeInfo::rewritten_size`]. `None` until the first follower has come.
+    rewritten_size: Option<u64>,
+    /// The size before the last truncate, which a follower's kernel may still have.
+    cut_from: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -111,20 +115,43 @@ impl Volume {
 
     /// `size` counts only if the client was no follower before.
     pub(super) fn add_follower_with_size(&mut self, inode: InodeId, client: ClientId, size: u64) {
+        let published_size = self.published_size(inode);
         let (since, followers) = (Serial(self.serial), self.followers.entry(inode).or_default());
+        followers.rewritten_size.get_or_insert(published_size);
         followers.clients.entry(client).or_insert(Follower { since, size }).since = since;
         // The last leader may have ended before it could tell this follower.
-        if size < self.published_size(inode) && self.tree.write_epochs.contains_key(&inode) {
+        if size < published_size && self.tree.write_epochs.contains_key(&inode) {
             self.record_growth(inode);
         }
     }
 
     /// The file is being cut to `size`, which any follower's kernel may adopt.
     pub(super) fn cut_followed_sizes(&mut self, inode: InodeId, size: u64) {
+        let published_size = self.published_size(inode);
         let Some(followers) = self.followers.get_mut(&inode) else { return };
+        if size < published_size {
+            followers.rewritten_size = followers.rewritten_size.min(Some(size));
+            followers.cut_from = Some(published_size);
+        }
         followers.round.size = followers.round.size.min(size);
         followers.buffered_size = followers.buffered_size.min(size);
         followers.clients.values_mut().for_each(|it| it.size = it.size.min(size));
+    }
+
+    /// Call before a commit that has replaced bytes gives the file this size. Only an owner writes across the end of a file.
+    pub(super) fn record_rewrite(&mut self, inode: InodeId, size: u64) {
+        if size > self.published_size(inode)
+            && let Some(followers) = self.followers.get_mut(&inode)
+        {
+            followers.rewritten_size = Some(size);
+        }
+    }
+
+    pub(super) fn rewritten_size(&self, inode: InodeId) -> u64 {
+        let size = self.published_size(inode);
+        let Some(followers) = self.followers.get(&inode) else { return size };
+        let regrown = followers.cut_from.filter(|&from| from < size).map_or(0, |from| from + 1);
+        followers.rewritten_size.unwrap_or(size).max(regrown)
     }
 
     /// Call once range leases have ended. If their writes were dropped, the file is shorter than was announced.

@@ -422,6 +422,7 @@ impl Volume {
             is_dense: stored.last_write.is_dense(),
             has_dirty_tail: stored.record.is_restored(),
             has_passed_no_stores: false,
+            rewritten_size: self.rewritten_size(inode),
             is_executed: self.is_executed(inode),
         }
     }

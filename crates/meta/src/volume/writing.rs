@@ -225,6 +225,7 @@ impl Volume {
         self.discard_losers(inode, epoch, &commit.discarded);
         self.record_gap(inode, commit.gaps_end.min(size));
         if !commit.has_only_appended {
+            self.record_rewrite(inode, size);
             self.mark_as_overwritten(inode);
         }
         self.update(inode, |record| {

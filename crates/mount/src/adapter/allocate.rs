@@ -26,12 +26,21 @@ impl Adapter {
             self.files.change_bytes(InodeId(header.node), node, exposed, || allocate(None))?;
         } else {
             let zeroed = offset..end;
+            // The kernel ignores sizes during a call that may extend the file.
+            if !extends {
+                self.sizes.lower_before_punch(&lock)?;
+            }
             if lock.needs_keeper(is_inside_a_page(offset) || is_inside_a_page(end)) {
                 keeper = Some(self.client.lease_keeper(InodeId(header.node)).errno()?);
             }
             let (inode, exposed) = (InodeId(header.node), self.files.exposed_by(node, zeroed.clone()));
             self.files.change_bytes(inode, node, exposed, || allocate(keeper.as_mut()))?;
             self.kept_pages.note_punch(InodeId(header.node), zeroed);
+            if keeper.is_some() {
+                // A page read that needed a raise later would wait for the kernel, which waits for that page.
+                let published = || Ok(self.client.published_attributes(inode)?.size);
+                self.sizes.raise(node, true, &published).map_err(|_| Errno::IO)?;
+            }
         }
         if extends {
             // If the answer raised the size, the kernel would zero the last page from its old size on.

@@ -107,7 +107,9 @@ impl Adapter {
             self.truncate(node, header, &lock, handle, changes)?
         } else {
             lock.measure()?;
-            (lock.keep_size(self.change_if_permitted(node, header, changes)?), None)
+            let changed = self.change_if_permitted(node, header, changes);
+            self.sizes.deflate(node, Some(&lock));
+            (lock.keep_size(changed?), None)
         };
         self.kept_pages.note_truncate(attributes.inode, attributes.size);
         self.nodes.replace_owners(node, &attributes);

@@ -3,13 +3,15 @@
 use catena_client::{Handle, InodeId};
 use rustix::io::{Errno, Result};
 
-use super::{Adapter, ToErrno};
+use super::sizes::is_inside_a_page;
+use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, InHeader, TransferIn, WriteOut};
+use crate::fuse::caller;
 use crate::kernel::sizes::Shown;
 use crate::memory::Memory;
 use crate::split::Part;
-use crate::split::steps::{StepReader, steps};
+use crate::split::steps::{CHUNK, StepReader, steps};
 
 /// A longer copy is answered short, so that its caller gets to see signals and to show progress.
 const MAX_COPY_BYTES: u64 = 256 << 20;
@@ -29,7 +31,7 @@ impl Adapter {
         if target.0 == header.node && request.source_offset.abs_diff(request.target_offset) < request.length {
             return Err(Errno::INVAL);
         }
-        self.check_may_copy_into(target)?;
+        self.check_may_copy_into(target, request.target_offset, request.length)?;
         if header.uid != 0 {
             self.client.clear_set_id_bits(target).errno()?;
         }
@@ -56,13 +58,11 @@ impl Adapter {
             let step = self.read_step(Part { header, transfer: piece }, &mut source, call, memory).and_then(
                 |filled| {
                     let buffer = &filled.joined();
-                    let write =
-                        || self.client.write(Handle(request.target), request.target_offset + copied, buffer);
-                    if buffer.is_empty() {
-                        Ok(0)
-                    } else {
-                        call.interrupt.guard(write).errno().map(|()| buffer.len())
-                    }
+                    let buffer = &buffer[..self.length_to_copy(header, request, copied, buffer.len())?];
+                    let write = || self.client.write(Handle(request.target), step.start, buffer).errno();
+                    let changed = self.files.exposed_by(request.target_node, step.clone());
+                    let write = || self.files.change_bytes(target, request.target_node, changed, write);
+                    if buffer.is_empty() { Ok(0) } else { call.interrupt.guard(write).map(|()| buffer.len()) }
                 },
             );
             match step.inspect_err(|_| self.sizes.catch_up_soon(target)) {
@@ -75,7 +75,7 @@ impl Adapter {
                 break;
             }
         }
-        self.check_may_copy_into(target)?;
+        self.check_may_copy_into(target, request.target_offset, copied)?;
         if copied > 0 {
             let end = request.target_offset + copied;
             self.sizes.show_written(request.target_node, Shown::Write { request: header.unique, end });
@@ -85,9 +85,41 @@ impl Adapter {
         Ok(WriteOut { size: copied as u32, _pad: 0 })
     }
 
+    /// How many to copy of the `length` bytes that have been read after the first `copied`.
+    ///
+    /// The kernel cuts a copy to its remembered size. If a write has crossed that size since, the last chunk would have part of
+    /// that write. So the copy ends before that chunk, or fails if it began there. The size has been raised for the next call.
+    fn length_to_copy(
+        &self,
+        header: InHeader,
+        request: CopyFileRangeIn,
+        copied: u64,
+        length: usize,
+    ) -> Result<usize> {
+        let (source, offset) = (InodeId(header.node), request.source_offset + copied);
+        let end = request.source_offset.saturating_add(request.length);
+        let before_last_chunk = (end / CHUNK * CHUNK).saturating_sub(offset) as usize;
+        // A chunk is fetched whole, with the first of its bytes.
+        let has_fetched_last = before_last_chunk < length && (copied == 0 || offset <= end / CHUNK * CHUNK);
+        let asked_for = move || caller::arguments(header.pid, libc::SYS_copy_file_range)?.get(4).copied();
+        if !has_fetched_last
+            || !self.client.may_be_inside_a_write(source, end).errno()?
+            || self.inspections.run(header, asked_for) == Some(request.length)
+        {
+            return Ok(length);
+        }
+        self.sizes.show_read(source, end + 1, || ())?;
+        if copied == 0 && before_last_chunk == 0 { Err(AMBIGUOUS) } else { Ok(before_last_chunk) }
+    }
+
     /// After a copy the kernel discards the whole pages that it touched, with any stores to the rest of them. This error
     /// has it copy with ordinary writes instead. Unlike `ENOSYS`, it is not remembered for the next copy.
-    fn check_may_copy_into(&self, target: InodeId) -> Result<()> {
-        if self.files.nodes_with_pages(target).is_empty() { Ok(()) } else { Err(Errno::OPNOTSUPP) }
+    fn check_may_copy_into(&self, target: InodeId, offset: u64, length: u64) -> Result<()> {
+        let has_partial_page = is_inside_a_page(offset) || is_inside_a_page(length);
+        if !has_partial_page || self.files.nodes_with_pages(target).is_empty() {
+            Ok(())
+        } else {
+            Err(Errno::OPNOTSUPP)
+        }
     }
 }

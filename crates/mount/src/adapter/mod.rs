@@ -251,7 +251,9 @@ impl Adapter {
             }
             opcode::FSYNC => {
                 let handle = *call.synced.insert(Handle(arguments.take()?));
-                match self.client.fsync_as(handle, || self.may_write(node, header)).errno() {
+                let outcome = self.client.fsync_as(handle, || self.may_write(node, header)).errno();
+                self.sizes.deflate(node, None);
+                match outcome {
                     // An `msync` has written its stores back by now, and `EINTR` would say that nothing has changed.
                     Err(Errno::INTR) => return Err(Errno::IO),
                     outcome => Answer::Small(encode(outcome?)),

@@ -190,20 +190,22 @@ impl Adapter {
         let opener = threads
             .iter_mut()
             .find(|it| it.thread == header.pid && [it.node, ROOT_NODE].contains(&header.node))?;
+        opener.has_opened |= header.opcode == opcode::OPEN;
+        drop(threads);
+        Some(self.answer_own_open(*header))
+    }
+
+    /// Answers the `OPEN` of one of the mount's own threads, or a `GETATTR` before it.
+    pub(super) fn answer_own_open(&self, header: abi::InHeader) -> Vec<u8> {
         if header.opcode == opcode::OPEN {
-            opener.has_opened = true;
             // A flush would wait for the write-back.
             let open_flags = abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH;
-            return Some(encode(OpenOut { handle: HANDLE, open_flags, _backing: 0 }));
+            return encode(OpenOut { handle: HANDLE, open_flags, _backing: 0 });
         }
-        drop(threads);
         // The kernel now uses nothing of the reply but its kind, and root needs no permission.
         self.device.drop_attributes(header.node);
         let kind = if header.node == ROOT_NODE { Kind::Directory } else { Kind::File };
-        Some(encode(AttrOut {
-            attr: Attr { mode: kind.mode_bits(), ..Attr::default() },
-            ..AttrOut::default()
-        }))
+        encode(AttrOut { attr: Attr { mode: kind.mode_bits(), ..Attr::default() }, ..AttrOut::default() })
     }
 }
 

@@ -126,6 +126,10 @@ impl Adapter {
                 }
             }
         }
-        Ok(self.settle(node, ATTEMPT_TIME, fetch)?.as_ref().map(Access::of))
+        match self.settle(node, ATTEMPT_TIME, fetch) {
+            // Only a regular file can be settled on a read-only mount.
+            Err(Errno::ROFS) => Ok(None),
+            settled => Ok(settled?.as_ref().map(Access::of)),
+        }
     }
 }

@@ -2,24 +2,20 @@
 
 use std::time::Duration;
 
-use catena_client::{Attributes, Kind};
+use catena_client::{Attributes, Interrupt};
 use rustix::io::Result;
 
-use super::{Adapter, encode};
-use crate::fuse::abi::{Attr, AttrOut, InHeader, opcode};
+use super::Adapter;
+use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::own_calls::is_opening;
-use crate::kernel::nodes::ROOT_NODE;
 
 impl Adapter {
     /// `None` unless the request comes from one of the mount's own calls. Those must not wait for the cluster.
     pub(super) fn answer_own_call(&self, request: InHeader) -> Option<Result<Vec<u8>>> {
-        if (request.opcode, request.node) == (opcode::GETATTR, ROOT_NODE) && is_opening(request.pid) {
-            // The kernel now uses nothing of the reply but its kind, and root needs no permission.
-            self.device.drop_attributes(ROOT_NODE);
-            let attr = Attr { mode: Kind::Directory.mode_bits(), ..Attr::default() };
-            return Some(Ok(encode(AttrOut { attr, ..AttrOut::default() })));
+        if is_opening(request.pid) && matches!(request.opcode, opcode::GETATTR | opcode::OPEN) {
+            return Some(Ok(self.answer_own_open(request)));
         }
-        self.sizes.settles.serve(request)
+        self.sizes.settles.serve(request, || !Interrupt::current().is_raised())
     }
 
     /// Gives the kernel the mode, the owners and the count of links that `fetch` returns, which runs under the inode lock.

@@ -46,12 +46,13 @@ impl Adapter {
         lock: &InodeLock,
         found: &Attributes,
     ) -> Result<(u64, Option<LeaseKeeper>)> {
-        let (inode, is_overtaken) = (found.inode, lock.begin_resize());
-        let (mut kept_size, mut keeper) = (None, None);
+        let (inode, mut kept_size, mut keeper) = (found.inode, None, None);
         if lock.needs_keeper(is_inside_a_page(found.size)) {
             let keeper = keeper.insert(self.client.lease_keeper(inode).errno()?);
             kept_size = self.client.keep_lease_for_size(keeper).errno()?;
         }
+        // Not earlier: a size that was promised during the wait for the lease may have been cut since.
+        let is_overtaken = lock.begin_resize();
         let size = match kept_size {
             None if is_overtaken => self.client.size(inode).errno()?,
             size => size.unwrap_or(found.size),

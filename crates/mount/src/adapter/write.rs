@@ -54,6 +54,7 @@ impl Adapter {
     ) -> Result<()> {
         let Part { header, transfer: request } = *part;
         let (inode, end) = (InodeId(header.node), part.bytes().end);
+        self.refuse_inflated_append(node, part)?;
         let begun = self.sizes.past_barrier(node, std::time::Duration::MAX, |it| {
             (it.begin_write(header.unique, end), it.may_have_been(request.offset, header.unique))
         });
@@ -64,9 +65,12 @@ impl Adapter {
             (if let Joined::Yes(kind) = joined { kind } else { None }, Cell::new(false));
         let may_be_append =
             known_kind.map_or(is_at_size || write.has_o_append(), |kind| kind != WriteKind::Offset);
-        let answer = || {
+        let answer = |is_early: bool| {
             if !is_answered.replace(true) {
                 self.sizes.change(node, |it| it.end_write(header.unique, end, joined == Joined::No));
+                if !is_early {
+                    self.sizes.deflate(node, None);
+                }
                 reply();
             }
         };
@@ -75,9 +79,9 @@ impl Adapter {
             if bytes.len() >= MIN_EARLY_REPLY_BYTES
                 && self.files.nodes_with_pages(inode).is_empty()
                 && !self.is_inherited(node, Handle(request.handle))
-                && self.sizes.needs_no_raise(node, in_place)
+                && self.sizes.may_answer_early(node, in_place)
             {
-                answer();
+                answer(true);
             }
         };
         let shown = Cell::new(in_place);
@@ -95,13 +99,14 @@ impl Adapter {
             })
             .inspect_err(|&errno| {
                 self.sizes.change(node, |it| it.fail_write(header.unique));
+                self.sizes.deflate(node, None);
                 if errno != AMBIGUOUS {
                     self.sizes.catch_up_soon(inode);
                 }
             })?;
         if !is_answered.get() {
             self.sizes.show_written(node, shown.get());
-            answer();
+            answer(false);
         }
         Ok(())
     }

@@ -297,6 +297,14 @@ fn poll_system_call(
     Poll::Pending
 }
 
+/// The arguments of the thread's system call, if it is seen to be in the call with this `number`. As [`system_call`], this waits.
+pub fn arguments(thread: u32, number: libc::c_long) -> Option<Vec<u64>> {
+    system_call(thread)?;
+    let line = read(thread, "syscall").ok()?;
+    let words = line.strip_prefix(&format!("{number} "))?.split_whitespace();
+    words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()).collect()
+}
+
 /// Whether the thread is seen to have its process to itself.
 pub fn is_only_thread(thread: u32) -> bool {
     std::fs::read_dir(directory(thread).join("task")).is_ok_and(|threads| threads.take(2).count() == 1)

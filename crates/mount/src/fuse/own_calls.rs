@@ -19,10 +19,15 @@ static OPENING: Mutex<Vec<u32>> = Mutex::new(Vec::new());
 /// Opens a node with `O_PATH`. Unlike a path, a file handle needs no lock that a caller may hold, and reaches a node that
 /// has lost its name. Call on a thread that does nothing else.
 pub fn open_node(node: u64) -> Result<OwnedFd> {
+    open_node_with(node, libc::O_PATH)
+}
+
+/// As [`open_node`], with other flags.
+pub fn open_node_with(node: u64, flags: i32) -> Result<OwnedFd> {
     close_descriptors_except(None)?;
     let thread = this_thread();
     OPENING.lock().push(thread);
-    let opened = open_by_handle(node, libc::O_PATH);
+    let opened = open_by_handle(node, flags);
     OPENING.lock().retain(|&other| other != thread);
     opened
 }

@@ -12,17 +12,26 @@
 //!
 //! `lseek` asks for the size while it holds the lock itself. There a thread calls `statx`, whose answer the kernel may
 //! ignore.
+//!
+//! After `mount -o remount,ro`, `fchownat` sends no request. The thread then takes the lock with an `lseek` of its own, and the
+//! answer is given to one `statx` after another, until the kernel is seen to have applied it.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use rustix::fs::{AtFlags, StatxFlags, chownat, statx};
+use rustix::fs::{AtFlags, SeekFrom, StatxFlags, chownat, seek, statx};
 use rustix::io::{Errno, Result};
+use zerocopy::FromBytes;
 
 use super::ThreadState;
-use super::abi::{InHeader, opcode};
-use super::own_calls::{open_node, this_thread};
+use super::abi::{AttrOut, InHeader, opcode};
+use super::own_calls::{open_node, open_node_with, remembered_status, this_thread};
+
+/// The kernel ignores the answer to a `statx` only if yet another write, drop or lookup overtakes it.
+pub const MAX_STATS: usize = 1024;
+/// How long a request that is left unanswered can delay the end of the mount.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The system call with which a settle is made.
 #[derive(Clone, Copy, PartialEq)]
@@ -48,6 +57,8 @@ struct State {
     stage: Stage,
     /// A [`Settle`] stands for this call.
     is_wanted: bool,
+    /// The mount is read-only, so an `lseek` takes the place of the `fchownat`.
+    is_seek: bool,
 }
 
 #[derive(PartialEq)]
@@ -59,7 +70,7 @@ enum Stage {
 }
 
 /// One settle. Dropping it lets the lock go, and changes nothing.
-pub struct Settle(Arc<OwnCall>);
+pub struct Settle(Arc<OwnCall>, Arc<Settles>);
 
 impl Settles {
     /// Waits for nothing. A thread cannot be called back from its wait for the lock, so one that was given up is used again.
@@ -68,10 +79,10 @@ impl Settles {
         for call in calls.iter().filter(|call| (call.node, call.means) == (node, means)) {
             let mut state = call.state.lock();
             if state.stage == Stage::OnItsWay && !std::mem::replace(&mut state.is_wanted, true) {
-                return Ok(Settle(call.clone()));
+                return Ok(Settle(call.clone(), self.clone()));
             }
         }
-        let state = Mutex::new(State { stage: Stage::OnItsWay, is_wanted: true });
+        let state = Mutex::new(State { stage: Stage::OnItsWay, is_wanted: true, is_seek: false });
         let call = Arc::new(OwnCall { node, means, thread: OnceLock::new(), state, changed: Condvar::new() });
         let (settles, own) = (self.clone(), call.clone());
         let run = move || {
@@ -80,7 +91,7 @@ impl Settles {
         };
         std::thread::Builder::new().name("settle".into()).spawn(run).map_err(|_| Errno::NOMEM)?;
         calls.push(call.clone());
-        Ok(Settle(call))
+        Ok(Settle(call, self.clone()))
     }
 
     /// Whether a settle of the node sleeps in its system call, and so has found the inode lock taken, or waits for a page.
@@ -97,20 +108,19 @@ impl Settles {
         })
     }
 
-    /// `None` unless this is a settle's request. Otherwise waits for its answer.
-    pub fn serve(&self, request: InHeader) -> Option<Result<Vec<u8>>> {
-        let means = match request.opcode {
-            opcode::SETATTR => Means::Chown,
-            opcode::GETATTR => Means::Stat,
-            _ => return None,
-        };
-        let is_caller = |call: &&Arc<OwnCall>| {
-            (call.node, call.means) == (request.node, means) && call.thread.get() == Some(&request.pid)
-        };
+    /// `None` unless this is a settle's request. Otherwise waits for its answer, while `may_wait`.
+    pub fn serve(&self, request: InHeader, may_wait: impl Fn() -> bool) -> Option<Result<Vec<u8>>> {
+        if !matches!(request.opcode, opcode::SETATTR | opcode::GETATTR) {
+            return None;
+        }
+        let is_caller =
+            |call: &&Arc<OwnCall>| call.node == request.node && call.thread.get() == Some(&request.pid);
         let call = self.0.lock().iter().find(is_caller)?.clone();
         call.advance(Stage::Arrived);
         let mut state = call.state.lock();
-        call.changed.wait_while(&mut state, |state| state.is_wanted && state.stage == Stage::Arrived);
+        while state.is_wanted && state.stage == Stage::Arrived && may_wait() {
+            call.changed.wait_for(&mut state, POLL_INTERVAL);
+        }
         Some(if let Stage::Answered(reply) = &state.stage { Ok(reply.clone()) } else { Err(Errno::CANCELED) })
     }
 }
@@ -120,7 +130,16 @@ impl OwnCall {
         let file = open_node(self.node)?;
         self.thread.get_or_init(this_thread);
         match self.means {
-            Means::Chown => chownat(file, "", None, None, AtFlags::EMPTY_PATH),
+            Means::Chown => match chownat(file, "", None, None, AtFlags::EMPTY_PATH) {
+                Err(Errno::ROFS)
+                    if u32::from(remembered_status(self.node)?.stx_mode) & libc::S_IFMT == libc::S_IFREG =>
+                {
+                    self.state.lock().is_seek = true;
+                    seek(open_node_with(self.node, libc::O_RDONLY | libc::O_NONBLOCK)?, SeekFrom::End(0))
+                        .map(drop)
+                }
+                outcome => outcome,
+            },
             Means::Stat => {
                 statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE).map(drop)
             }
@@ -149,7 +168,10 @@ impl Settle {
     /// the kernel first waits for the file's page reads and write-backs.
     pub fn apply(self, reply: Vec<u8>) -> Result<()> {
         let mut state = self.0.state.lock();
-        if state.stage == Stage::Arrived {
+        if state.is_seek {
+            drop(state);
+            return self.apply_by_stats(&reply);
+        } else if state.stage == Stage::Arrived {
             state.stage = Stage::Answered(reply);
             self.0.changed.notify_all();
         }
@@ -159,6 +181,22 @@ impl Settle {
                 _ => self.0.changed.wait(&mut state),
             }
         }
+    }
+
+    fn apply_by_stats(&self, reply: &[u8]) -> Result<()> {
+        let wanted = AttrOut::read_from_bytes(reply).map_err(|_| Errno::INVAL)?.attr;
+        for _ in 0..MAX_STATS {
+            let stat = self.1.begin(self.0.node, Means::Stat)?;
+            while !stat.await_request(POLL_INTERVAL)? {}
+            stat.apply(reply.to_vec())?;
+            let kept = remembered_status(self.0.node)?;
+            if (kept.stx_size, kept.stx_mode.into(), kept.stx_uid, kept.stx_gid)
+                == (wanted.size, wanted.mode, wanted.uid, wanted.gid)
+            {
+                return Ok(());
+            }
+        }
+        Err(Errno::IO)
     }
 }
 

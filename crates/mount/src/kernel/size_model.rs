@@ -5,7 +5,8 @@
 
 use std::collections::HashSet;
 
-use super::sizes::{Caller, Holder, RememberedSize, Step, Wanted};
+use super::file::INFLATED_SIZE;
+use super::sizes::{Caller, Holder, RememberedSize, Shown, Step, Wanted};
 
 const FIRST_SIZE: u64 = 4;
 
@@ -16,6 +17,11 @@ enum Kind {
     Truncate(u64),
     Chmod,
     Stat,
+    Lookup,
+    /// Of the whole file.
+    Read,
+    /// This host is cut off.
+    Inflation,
     /// Another host shortens the file, and the mount lowers the size without the lock.
     Shrinkage(u64),
     /// Another host extends the file, and waits for the raise.
@@ -30,6 +36,13 @@ enum Bug {
     ForgetsPassedSizes,
     ForgetsPromises,
     NeverVoids,
+    /// A lookup is not voided during a raise.
+    IgnoresRaise,
+    /// The kernel is left to count an append that went past its offset.
+    TrustsKernelToCountAppends,
+    /// The same for a write that a truncate has overtaken.
+    TrustsKernelToCountWrites,
+    ReadsRaiseNothing,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -39,8 +52,19 @@ struct Call {
     request: u64,
     /// Its offset, or the size that it has fetched.
     size: u64,
-    epoch: u64,
     is_overtaken: bool,
+    /// The size that it shows its caller, unless the file has been cut since.
+    shown: u64,
+    /// It takes no other step until this has ended.
+    raise: Option<Raise>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Raise {
+    step: u8,
+    epoch: u64,
+    size: u64,
+    measured: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -59,18 +83,56 @@ impl World {
 
     fn set_kernel_size(&mut self, size: u64) {
         self.kernel_size = size;
-        self.overtake(|kind| matches!(kind, Kind::Stat | Kind::Shrinkage(_)));
+        self.overtake(|kind| matches!(kind, Kind::Stat | Kind::Lookup | Kind::Shrinkage(_)));
     }
 
     fn overtake(&mut self, is_meant: impl Fn(Kind) -> bool) {
         self.calls.iter_mut().for_each(|call| call.is_overtaken |= call.step > 0 && is_meant(call.kind));
     }
 
+    fn truncate(&mut self, size: u64) {
+        self.true_size = size;
+        self.calls.iter_mut().for_each(|call| call.shown = call.shown.min(size));
+    }
+
+    fn advance_raise(&mut self, index: usize, mut raise: Raise, bug: Option<Bug>) {
+        let (Raise { epoch, size, measured, .. }, kind) = (raise, self.calls[index].kind);
+        raise.step += 1;
+        match raise.step {
+            1 => raise.epoch = self.mount.epoch(),
+            2 => raise.size = if kind == Kind::Inflation { INFLATED_SIZE } else { self.true_size },
+            3 => match self.mount.pursue(Wanted {
+                size,
+                epoch,
+                is_urgent: true,
+                prefers_lock: false,
+                measured,
+            }) {
+                Step::Done => return self.calls[index].raise = None,
+                Step::FetchAgain => raise = Raise::default(),
+                Step::Measure => (raise.step, raise.measured) = (2, Some(self.kernel_size)),
+                Step::Raise => {}
+                _ => return,
+            },
+            4 if size > self.kernel_size => self.set_kernel_size(size),
+            4 => {}
+            _ => {
+                self.mount.end_raise(true, bug != Some(Bug::ForgetsPassedSizes));
+                return self.calls[index].raise = None;
+            }
+        }
+        self.calls[index].raise = Some(raise);
+    }
+
     /// Takes the call's next step, unless it must wait.
     fn advance(&mut self, index: usize, bug: Option<Bug>) -> Result<(), &'static str> {
         use Kind::*;
         let mut call = self.calls[index].clone();
-        let (Call { request, size, epoch, .. }, has_lock) = (call.clone(), self.lock == Some(index));
+        if let Some(raise) = call.raise {
+            self.advance_raise(index, raise, bug);
+            return self.check();
+        }
+        let (Call { request, size, .. }, has_lock) = (call.clone(), self.lock == Some(index));
         call.step += 1;
         match (call.kind, call.step) {
             (AsynchronousWrite(_) | Truncate(_) | Chmod, 1) if self.lock.is_some() => return Ok(()),
@@ -94,21 +156,28 @@ impl World {
                 return Err("an append is missed");
             }
             (AsynchronousWrite(offset), 5) => {
-                self.true_size = self.true_size.max(offset.unwrap_or(self.true_size) + 1);
-                self.mount.end_write(request, size + 1, true);
+                call.shown = offset.unwrap_or(self.true_size) + 1;
+                self.true_size = self.true_size.max(call.shown);
+                let (shown, trusts) = match call.shown == size + 1 {
+                    true => (Shown::Write { request, end: size + 1 }, Bug::TrustsKernelToCountWrites),
+                    false => (Shown::Append, Bug::TrustsKernelToCountAppends),
+                };
+                call.raise = (self.mount.may_miss(shown) && bug != Some(trusts)).then(Raise::default);
             }
-            (AsynchronousWrite(_), 6) if has_lock => {
+            (AsynchronousWrite(_), 6) => self.mount.end_write(request, size + 1, true),
+            (AsynchronousWrite(_), 7) if has_lock => {
                 self.set_kernel_size(self.kernel_size.max(size + 1));
-                self.lock = None;
+                (self.lock, call.step) = (None, Self::RETURNED);
             }
+            (AsynchronousWrite(_), 7) | (Growth(_) | Read | Inflation, 2) => call.step = Self::RETURNED,
             (Truncate(_), 3) => {
                 self.mount.hold(Holder::Other { request });
+                if !self.calls.iter().any(|it| matches!((it.kind, it.step), (AsynchronousWrite(_), 1..6))) {
+                    self.mount.note_no_writes();
+                }
                 self.mount.begin_resize();
             }
-            (Truncate(to), 4) => {
-                (self.true_size, call.size) = (to, to);
-                self.overtake(|kind| matches!(kind, Growth(_)));
-            }
+            (Truncate(to), 4) => self.truncate(to),
             (Truncate(to), 5) => {
                 call.size = if self.mount.begin_resize() && bug != Some(Bug::ForgetsPromises) {
                     self.true_size
@@ -134,16 +203,8 @@ impl World {
                 self.mount.release(request);
                 self.mount.finish(request);
             }
-            (Shrinkage(to), 1) => {
-                self.true_size = to;
-                self.overtake(|kind| matches!(kind, Growth(_)));
-            }
-            (Shrinkage(_), 2)
-                if self.calls.iter().any(|it| matches!((it.kind, it.step), (AsynchronousWrite(_), 4)))
-                    || !self.mount.try_to_bar(1) =>
-            {
-                return Ok(());
-            }
+            (Shrinkage(to), 1) => self.truncate(to),
+            (Shrinkage(_), 2) if !self.mount.try_to_bar(1) => return Ok(()),
             (Shrinkage(_), 2) => {
                 self.mount.begin_resize();
                 call.size = self.true_size;
@@ -160,34 +221,36 @@ impl World {
                 self.mount.finish(1);
                 self.mount.release(1);
             }
-            (Stat, 1) => {}
-            (Stat, 2) | (Growth(_), 3) => call.size = self.true_size,
+            (Stat | Lookup, 1) => {}
+            (Stat, 2) => call.size = self.true_size,
+            (Lookup, 2) => {}
+            (Lookup, 3) => {
+                call.size = self.mount.low();
+                let is_raising = self.calls.iter().any(|it| it.raise.is_some_and(|raise| raise.step >= 3));
+                let is_trusted = bug == Some(Bug::IgnoresRaise) && is_raising && self.mount.is_exact();
+                call.is_overtaken |= self.mount.must_void(call.size, true) && !is_trusted;
+            }
             (Stat, 3) => {
                 call.is_overtaken |= self.mount.must_void(size, true) && bug != Some(Bug::NeverVoids)
             }
-            (Stat, 4) => {
+            (Stat | Lookup, 4) => {
                 let is_truncating =
                     self.lock.is_some_and(|holder| matches!(self.calls[holder].kind, Truncate(_)));
                 if !call.is_overtaken && !is_truncating && size != self.kernel_size {
                     return Err("a stat changes the size");
                 }
             }
-            (Growth(to), 1) => self.true_size = self.true_size.max(to),
-            (Growth(_), 2) => call.epoch = self.mount.epoch(),
-            (Growth(_), 4) => {
-                match self.mount.pursue(Wanted { size, epoch, is_urgent: true, prefers_lock: false }) {
-                    Step::Done => call.step = Self::RETURNED,
-                    Step::FetchAgain => call.step = 1,
-                    Step::Raise => self.mount.measure_before_raise(self.kernel_size),
-                    _ => return Ok(()),
-                }
+            (Growth(to), 1) => {
+                (self.true_size, call.shown, call.raise) =
+                    (self.true_size.max(to), to, Some(Raise::default()))
             }
-            (Growth(_), 5) if size > self.kernel_size => self.set_kernel_size(size),
-            (Growth(_), 5) => {}
-            (Growth(_), 6) => {
-                self.mount.end_raise(true, bug != Some(Bug::ForgetsPassedSizes));
-                call.step = Self::RETURNED;
+            (Read, 1) => {
+                call.shown = self.true_size;
+                let must_raise =
+                    self.mount.may_miss(Shown::Size(call.shown)) && bug != Some(Bug::ReadsRaiseNothing);
+                call.raise = must_raise.then(Raise::default);
             }
+            (Inflation, 1) => call.raise = Some(Raise::default()),
             _ => return Ok(()),
         }
         self.calls[index] = call;
@@ -196,13 +259,14 @@ impl World {
 
     fn check(&self) -> Result<(), &'static str> {
         self.mount.check_invariants();
-        let is_lost = |call: &Call| {
-            call.step == Self::RETURNED
-                && !call.is_overtaken
-                && matches!(call.kind, Kind::Growth(to) if self.kernel_size < to)
-        };
-        if self.calls.iter().any(is_lost) {
-            Err("another host's growth is missed")
+        if let Some(call) =
+            self.calls.iter().find(|it| it.step == Self::RETURNED && self.kernel_size < it.shown)
+        {
+            Err(match call.kind {
+                Kind::Growth(_) => "another host's growth is missed",
+                Kind::Read => "bytes that were read lie past the end",
+                _ => "a write lies past the end",
+            })
         } else if self.lock.is_none() && !self.mount.may_be(self.kernel_size) {
             Err("the kernel has an unexpected size")
         } else {
@@ -215,7 +279,7 @@ impl World {
 fn explore(kinds: &[Kind], bug: Option<Bug>) -> Result<usize, &'static str> {
     let calls = kinds
         .iter()
-        .map(|&kind| Call { kind, step: 0, request: 0, size: 0, epoch: 0, is_overtaken: false })
+        .map(|&kind| Call { kind, step: 0, request: 0, size: 0, is_overtaken: false, shown: 0, raise: None })
         .collect();
     let mount = RememberedSize::exactly(FIRST_SIZE);
     let first =
@@ -235,7 +299,19 @@ fn explore(kinds: &[Kind], bug: Option<Bug>) -> Result<usize, &'static str> {
 fn no_order_of_calls_beside_another_hosts_growth_misleads_the_mount() {
     use Kind::*;
     let (append, overwrite) = (AsynchronousWrite(None), AsynchronousWrite(Some(2)));
-    let kinds = [append, overwrite, Truncate(2), Truncate(7), Chmod, Stat, Growth(3), Shrinkage(1)];
+    let kinds = [
+        append,
+        overwrite,
+        Truncate(2),
+        Truncate(7),
+        Chmod,
+        Stat,
+        Lookup,
+        Read,
+        Inflation,
+        Growth(3),
+        Shrinkage(1),
+    ];
     let pairs = (0..kinds.len())
         .flat_map(|first| (first..kinds.len()).map(move |second| vec![kinds[first], kinds[second]]));
     for mut calls in pairs.chain([vec![append, overwrite, Truncate(2)], vec![append, Truncate(2), Stat]]) {
@@ -256,6 +332,15 @@ fn the_model_finds_each_planted_bug() {
         (Bug::ForgetsPassedSizes, &[AsynchronousWrite(None), Growth(6)], "an append is missed"),
         (Bug::ForgetsPromises, &[Truncate(2), Growth(6)], "another host's growth is missed"),
         (Bug::NeverVoids, &[Stat, Growth(6)], "a stat changes the size"),
+        (Bug::IgnoresRaise, &[Lookup, Growth(6)], "a stat changes the size"),
+        (Bug::IgnoresRaise, &[Lookup, Inflation], "a stat changes the size"),
+        (Bug::TrustsKernelToCountAppends, &[AsynchronousWrite(None), Growth(6)], "a write lies past the end"),
+        (
+            Bug::TrustsKernelToCountWrites,
+            &[AsynchronousWrite(Some(2)), Truncate(2)],
+            "a write lies past the end",
+        ),
+        (Bug::ReadsRaiseNothing, &[Read, Growth(6)], "bytes that were read lie past the end"),
     ] {
         assert_eq!(explore(calls, Some(bug)), Err(fault), "{bug:?}");
     }

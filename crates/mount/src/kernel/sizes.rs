@@ -131,6 +131,8 @@ pub struct Wanted {
     pub is_urgent: bool,
     /// The file is open for writing, and the inode lock has not been tried yet.
     pub prefers_lock: bool,
+    /// The kernel has shown this size after [`Step::Measure`]. So a raise passes no smaller one.
+    pub measured: Option<u64>,
 }
 
 /// What to do next about a [`Wanted`] size.
@@ -145,6 +147,8 @@ pub enum Step {
         request: u64,
     },
     TryLock,
+    /// Ask the kernel for its size.
+    Measure,
     /// Send the notification, and then call [`RememberedSize::end_raise`].
     Raise,
 }
@@ -281,18 +285,16 @@ impl RememberedSize {
             Update::Resizing { .. } if !wanted.is_urgent => Step::Wait,
             Update::Answered { request, .. } => Step::AwaitUpdate { request },
             _ if wanted.prefers_lock && self.holder.is_none() && size > self.low => Step::TryLock,
+            _ if !self.is_exact() && wanted.measured.is_none() && size != INFLATED_SIZE => Step::Measure,
             _ => {
-                self.raise = Some(Raise { size, holder: self.holder, from: self.low });
+                self.raise = Some(Raise {
+                    size,
+                    holder: self.holder,
+                    from: wanted.measured.unwrap_or(0).clamp(self.low, self.high),
+                });
                 self.highest = self.highest.max(size);
                 Step::Raise
             }
-        }
-    }
-
-    /// The kernel has shown this size between [`Step::Raise`] and the notification, which therefore passes no smaller one.
-    pub fn measure_before_raise(&mut self, size: u64) {
-        if let Some(raise) = &mut self.raise {
-            raise.from = raise.from.max(size.min(self.high));
         }
     }
 
@@ -432,7 +434,9 @@ impl RememberedSize {
         }
         let before = std::mem::replace(&mut self.update, Update::Answered { request, caller });
         if let (Some(fetched), Update::Resizing { promised }) = (fetched, before) {
-            let size = fetched.max(promised.unwrap_or(0));
+            // Without the lock a larger size would pass others unrecorded. Whoever was promised it raises it afterwards.
+            let size =
+                fetched.max(promised.unwrap_or(0)).min(if self.is_barred() { self.low } else { u64::MAX });
             self.has_overtaken_writes |= size < self.high && !self.has_no_writes;
             (self.applied, self.low, self.high) =
                 (self.applied.min(size), size, if self.is_barred() { self.high.max(size) } else { size });
@@ -466,9 +470,9 @@ mod tests {
     fn a_successors_raise_passes_only_the_sizes_that_the_kernel_can_have() {
         for (wanted, passed) in [(10, None), (20, Some(10..=10))] {
             let mut size = RememberedSize::inherited(10, None, None);
-            let wanted = Wanted { size: wanted, epoch: 0, is_urgent: true, prefers_lock: false };
+            let wanted =
+                Wanted { size: wanted, epoch: 0, is_urgent: true, prefers_lock: false, measured: Some(10) };
             assert_eq!(size.pursue(wanted), Step::Raise);
-            size.measure_before_raise(10);
             assert_eq!(size.passed(), passed);
             size.end_raise(true, true);
             assert_eq!(size.passed(), passed);
@@ -477,7 +481,8 @@ mod tests {
 
     #[test]
     fn an_lseek_never_reads_an_inflated_size() {
-        let inflated = Wanted { size: INFLATED_SIZE, epoch: 0, is_urgent: true, prefers_lock: false };
+        let inflated =
+            Wanted { size: INFLATED_SIZE, epoch: 0, is_urgent: true, prefers_lock: false, measured: None };
         let mut size = RememberedSize::exactly(10);
         assert!(size.end_seek(2, 7, 10));
         assert_eq!(size.pursue(inflated), Step::Wait);

@@ -106,7 +106,13 @@ fn a_successor_allows_for_every_size_that_an_append_may_have() {
     let first = Process::first();
     let node = first.look_up("a", &file(10));
     first.files.change(node, |file| {
-        file.size.pursue(super::sizes::Wanted { size: 20, epoch: 0, is_urgent: true, prefers_lock: false });
+        file.size.pursue(super::sizes::Wanted {
+            size: 20,
+            epoch: 0,
+            is_urgent: true,
+            prefers_lock: false,
+            measured: None,
+        });
         file.size.end_raise(true, true);
         file.size.begin_write(2, 30);
         file.size.end_write(2, 30, true);

@@ -173,6 +173,10 @@ pub struct InodeInfo {
     /// With a grant: the file has no gaps, so a chunk that ends before the file does has lost bytes.
     #[serde(default)]
     pub is_dense: bool,
+    /// One write may have both extended the file and replaced bytes, so that a smaller size than this lies inside that write.
+    /// Since protocol version 10.
+    #[serde(default)]
+    pub rewritten_size: u64,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

@@ -100,6 +100,7 @@ impl Volume {
             has_dirty_tail: false,
             has_passed_no_stores: false,
             is_executed: false,
+            rewritten_size: 0,
             unsynced: Default::default(),
         })
     }

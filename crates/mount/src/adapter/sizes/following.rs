@@ -1,25 +1,22 @@
 //! Keeps the remembered size of the files that are being read from falling behind other hosts' writes.
 //!
 //! The mount [follows](catena_client::Client::follow_size) those files, and another host's call waits for the raise. It stops
-//! waiting when this host's session expires. So just before that, the sizes are *inflated*: every read then reaches the
-//! mount, and waits until the host is back.
+//! waiting when this host's session expires. So just before that, the sizes are [inflated](super::inflation).
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use catena_client::{Handle, InodeId};
 use rustix::io::Result;
 
-use super::{BRIEF_WAIT, Fetch, InodeLock, Sizes};
+use super::inflation::INFLATE_INTERVAL;
+use super::{BRIEF_WAIT, Fetch, Sizes};
 use crate::adapter::ToErrno;
 use crate::kernel::file::INFLATED_SIZE;
 use crate::kernel::sizes::RememberedSize;
 
 const RESUME_INTERVAL: Duration = Duration::from_secs(1);
-/// A small part of the time between the end of a session's pages and the end of its lease.
-const INFLATE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Whether a handle that is opened with these flags follows its file.
 pub fn follows(flags: i32) -> bool {
@@ -73,36 +70,6 @@ impl Sizes {
         self.files.nodes().all(inode).into_iter().try_for_each(|node| self.raise(node, true, fetch))
     }
 
-    fn inflate(self: &Arc<Self>, inode: InodeId) {
-        for node in self.files.nodes().all(inode) {
-            let epoch = self.look(node, RememberedSize::epoch);
-            // This fails only if the kernel does not have the node.
-            let _ = self.try_to_raise(node, (INFLATED_SIZE, epoch), true, Duration::ZERO);
-        }
-    }
-
-    /// An append would take its position from the inflated size, so the `locks` of files that have an appender are held.
-    fn inflate_if_cut_off(self: &Arc<Self>, locks: &mut HashMap<u64, InodeLock>) {
-        for (inode, has_appender) in self.client.files_that_may_miss_sizes() {
-            for node in self.files.nodes().all(inode) {
-                if has_appender
-                    && !self.look(node, RememberedSize::is_held)
-                    && let Ok(Some(lock)) = self.try_lock(node, BRIEF_WAIT)
-                {
-                    locks.insert(node, lock);
-                }
-            }
-            self.inflate(inode);
-        }
-        for (node, lock) in locks.extract_if(|&node, _| !self.client.may_miss_sizes(self.inode(node))) {
-            let (sizes, inode) = (self.clone(), self.inode(node));
-            self.threads.run(move || _ = sizes.lower(lock, &|| sizes.size_if_heard(inode)));
-        }
-        if self.is_quiescing.load(Relaxed) {
-            locks.clear();
-        }
-    }
-
     /// Follows files again after an expiry or a takeover. Those that could not catch up stay `behind`.
     fn resume(self: &Arc<Self>, behind: &mut BTreeSet<InodeId>) {
         let were_behind = std::mem::take(behind);
@@ -111,10 +78,8 @@ impl Sizes {
             if (has_resumed || were_behind.contains(&inode))
                 && self.raise_all(inode, &|| self.size_if_heard(inode)).is_err()
             {
-                // A writer is silent. What it has not published may be lost, and a `stat` waits to find out.
-                if self.raise_all(inode, &|| Ok(self.client.published_attributes(inode)?.size)).is_err() {
-                    self.inflate(inode);
-                }
+                // A writer is silent. What it has not published may be lost, and a read must wait to find out.
+                self.inflate(inode);
                 behind.insert(inode);
                 continue;
             }
@@ -129,6 +94,11 @@ impl Sizes {
 
     /// For a size that no program has asked for, and that therefore must not cost a silent writer its unsynced writes.
     pub(super) fn size_if_heard(&self, inode: InodeId) -> catena_client::Result<u64> {
-        self.client.getattr_if_heard(inode).map(|found| found.size)
+        match self.client.getattr_if_heard(inode) {
+            // No other host buffers writes to a file that has an appender, so a silent one hides no growth.
+            Err(_) if self.client.has_appender(inode) => self.client.published_attributes(inode),
+            found => found,
+        }
+        .map(|found| found.size)
     }
 }

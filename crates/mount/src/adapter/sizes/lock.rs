@@ -58,9 +58,14 @@ impl Sizes {
 
     /// For a lock whose holder is waiting for a page read.
     pub(super) fn try_to_bar(self: &Arc<Self>, node: u64) -> Option<InodeLock> {
+        self.bar(node).filter(|_| !self.queue.has_write(node))
+    }
+
+    /// Puts up a [barrier](Holder::Barrier), unless anything else is going on.
+    pub(super) fn bar(self: &Arc<Self>, node: u64) -> Option<InodeLock> {
         let request = self.next_settle.fetch_add(2, Relaxed);
         let barrier = InodeLock { sizes: self.clone(), node, request, caller: Caller::Mount, settle: None };
-        (self.change(node, |it| it.try_to_bar(request))? && !self.queue.has_write(node)).then_some(barrier)
+        self.change(node, |it| it.try_to_bar(request))?.then_some(barrier)
     }
 
     /// Takes the lock with a settle. A pause of this whole process hardly counts towards `limit`.

@@ -12,14 +12,11 @@ use super::{BRIEF_WAIT, Fetch, InodeLock, Sizes, is_inside_a_page, pause};
 use crate::adapter::ToErrno;
 use crate::adapter::attributes::attr_reply;
 use crate::fuse::own_calls::remembered_size;
-use crate::fuse::settle::{Means, Settle};
+use crate::fuse::settle::{MAX_STATS, Means, Settle};
 use crate::kernel::access::{Access, KernelAccess};
 use crate::kernel::file::KernelFile;
 use crate::kernel::nodes::Nodes;
 use crate::kernel::sizes::{Caller, RememberedSize};
-
-/// An attempt fails only if yet another drop or lookup overtakes it.
-const MAX_STATS: usize = 1024;
 
 /// What a lowering needs until the kernel has applied it.
 struct Lowering {
@@ -89,6 +86,17 @@ impl Sizes {
         Err(Errno::IO)
     }
 
+    /// Call before a punch. Once answered, it keeps the inode lock while it waits for its pages, and a read of the file's last
+    /// page would wait for that lock.
+    pub fn lower_before_punch(self: &Arc<Self>, lock: &InodeLock) -> Result<()> {
+        let inode = self.inode(lock.node);
+        let fetch = || self.client.size(inode);
+        if self.client.is_following(inode) && fetch().errno()? < self.look(lock.node, RememberedSize::high) {
+            self.lower_by_stat(lock, &fetch)?;
+        }
+        Ok(())
+    }
+
     /// Returns the kernel's size once it has acted on the answer. It may be waiting for a write-back, which a truncate holds up
     /// that waits for this. Then only the `keeper` stays to the end, and the truncate leaves it the lease.
     fn apply_by_stat(
@@ -131,7 +139,11 @@ impl Sizes {
                 pause()?;
             }
             let correction = Correction { nodes, node, applied: None };
-            let found = self.client.getattr_if_heard(inode).errno()?;
+            let found = self
+                .client
+                .getattr_if_heard(inode)
+                .or_else(|_| self.client.published_attributes(inode))
+                .errno()?;
             // The kernel is about to zero part of a page, which the write-back of a stale page would take for stores.
             self.client.await_current_pages(inode).errno()?;
             if lock.needs_keeper(is_inside_a_page(size)) {
@@ -143,6 +155,8 @@ impl Sizes {
                         None => pause().and_then(|()| fetch().errno()).map(drop)?,
                     }
                 };
+                // A larger size that was promised meanwhile has been cut since, and the last page's read would fail.
+                lock.begin_resize();
             }
             if size < remembered {
                 // Behind a barrier, the kernel may have less than `remembered`.

@@ -7,6 +7,7 @@
 //!   append. So it is [lowered](lower) only then, or by a `stat`.
 
 mod following;
+mod inflation;
 mod lock;
 mod lower;
 mod page_reads;
@@ -104,6 +105,7 @@ impl Sizes {
             pause()?;
         }
         let (high, epoch) = self.look(node, |it| (it.high(), it.epoch()));
+        let may_have_stores = self.client.may_have_stores(inode);
         let found = self.client.getattr(inode).errno()?;
         if found.size < high && !self.try_to_lower(node, BRIEF_WAIT, &|| self.client.size(inode))? {
             self.adjust_soon(node);
@@ -114,7 +116,12 @@ impl Sizes {
             let fetch = || self.client.getattr(inode).inspect(|&it| latest.set(it)).map(|it| it.size);
             self.raise_from(node, (found.size, epoch), false, &fetch)?;
         }
-        self.show_to_aliases(node, latest.get().size).map(|()| latest.get())
+        let mut found = latest.get();
+        if may_have_stores {
+            // `tar --sparse` takes a file with no blocks for one hole, and does not read it.
+            found.allocated_bytes = found.allocated_bytes.max(found.size);
+        }
+        self.show_to_aliases(node, found.size).map(|()| found)
     }
 
     /// Whether a `stat` could get less than `size` from the kernel. A truncate's size counts only once its caller has woken

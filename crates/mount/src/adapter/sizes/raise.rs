@@ -92,7 +92,7 @@ impl Sizes {
     ) -> Result<Step> {
         let is_writable = || self.client.is_open_for_writing(self.inode(node));
         let prefers_lock = !max_wait_for_lock.is_zero() && is_writable();
-        let (mut wanted, mut _lock) = (Wanted { size, epoch, is_urgent, prefers_lock }, None);
+        let (mut wanted, mut _lock) = (Wanted { size, epoch, is_urgent, prefers_lock, measured: None }, None);
         loop {
             let changing = self.changing.read();
             let step = self.change(node, |it| it.pursue(wanted)).unwrap_or(Step::Done);
@@ -104,13 +104,8 @@ impl Sizes {
                     let may_wait = |waited| waited < limit() && !self.look(node, RememberedSize::is_held);
                     (_lock, wanted.prefers_lock) = (self.lock_while(node, may_wait).unwrap_or(None), false);
                 }
+                Step::Measure => wanted.measured = Some(remembered_size(node).unwrap_or(0)),
                 Step::Raise => {
-                    if !self.look(node, RememberedSize::is_exact)
-                        && size != INFLATED_SIZE
-                        && let Ok(remembered) = remembered_size(node)
-                    {
-                        self.change(node, |it| it.measure_before_raise(remembered));
-                    }
                     let outcome = self.notify(node, size);
                     let is_writable = is_writable();
                     self.change(node, |it| it.end_raise(outcome.is_ok(), is_writable));

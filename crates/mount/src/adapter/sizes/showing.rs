@@ -12,6 +12,7 @@ use rustix::io::Result;
 
 use super::raise::MAX_WAIT_FOR_LOCK;
 use super::{Fetch, Sizes};
+use crate::kernel::file::INFLATED_SIZE;
 use crate::kernel::sizes::{RememberedSize, Shown};
 
 impl Sizes {
@@ -46,9 +47,10 @@ impl Sizes {
         }
     }
 
-    /// Whether [`Self::show_written`] has nothing to do. Unlike that, this does not lock the client's inode.
-    pub fn needs_no_raise(&self, node: u64, shown: Shown) -> bool {
-        self.nodes_that_miss(self.inode(node), |other| shown.to(other == node)).is_empty()
+    /// Whether [`Self::show_written`] and [`Self::deflate`] have nothing to do. Unlike those, this does not lock the client's inode.
+    pub fn may_answer_early(&self, node: u64, shown: Shown) -> bool {
+        self.look(node, RememberedSize::high) < INFLATED_SIZE
+            && self.nodes_that_miss(self.inode(node), |other| shown.to(other == node)).is_empty()
     }
 
     /// Call before a reply that gives `node` a size. The kernel does not pass that on to the file's other nodes.

@@ -1,0 +1,141 @@
+//! *Inflates* the remembered size of followed files, just before other hosts' writers stop waiting for this host. Every read
+//! then reaches the mount, and waits until the host is back.
+//!
+//! An append would take the inflated size for its offset, check `RLIMIT_FSIZE` against it, and leave it in the file position.
+//! Any descriptor that can write can append. So three rules keep that size from programs:
+//!
+//! 1. The mount holds the inode lock of each such file for as long as its size is inflated.
+//! 2. A program's call that had the lock first [lowers](Sizes::deflate) the size before it is answered.
+//! 3. An append that comes at that size all the same is [refused](Adapter::refuse_inflated_append), if it would set the position.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use catena_client::InodeId;
+use rustix::io::Result;
+
+use super::{BRIEF_WAIT, InodeLock, Sizes, pause_for};
+use crate::adapter::{AMBIGUOUS, Adapter, ToErrno};
+use crate::fuse::caller::{self, SystemCall};
+use crate::fuse::own_calls::remembered_size;
+use crate::kernel::file::INFLATED_SIZE;
+use crate::kernel::sizes::{RememberedSize, Step};
+use crate::split::Part;
+use crate::workers::MAX_THREADS;
+
+/// A small part of the time between the end of a session's pages and the end of its lease.
+pub(super) const INFLATE_INTERVAL: Duration = Duration::from_millis(100);
+/// After this many rounds, the inode lock is taken to belong to a call that waits for the cluster.
+const ROUNDS_FOR_LOCK: u32 = 5;
+/// Each lock takes one of the threads that serve requests.
+const MAX_LOCKS: usize = MAX_THREADS / 4;
+
+/// A thread that holds a node's inode lock, or waits for it.
+pub(super) struct LockHolder {
+    /// The thread has a copy until it ends.
+    has_lock: Arc<AtomicBool>,
+    rounds: u32,
+}
+
+impl Sizes {
+    pub(super) fn inflate(self: &Arc<Self>, inode: InodeId) {
+        self.files.nodes().all(inode).into_iter().for_each(|node| self.inflate_node(node));
+    }
+
+    fn inflate_node(self: &Arc<Self>, node: u64) {
+        let inflated = || (INFLATED_SIZE, self.look(node, RememberedSize::epoch));
+        // This fails only if the kernel does not have the node.
+        while self.try_to_raise(node, inflated(), true, Duration::ZERO) == Ok(Step::FetchAgain) {}
+    }
+
+    pub(super) fn inflate_if_cut_off(self: &Arc<Self>, holders: &mut HashMap<u64, LockHolder>) {
+        holders.retain(|_, holder| Arc::strong_count(&holder.has_lock) > 1);
+        let mut files = Vec::from_iter(self.client.files_that_may_miss_sizes());
+        files.sort_by_cached_key(|&inode| !self.client.has_appender(inode));
+        for inode in files {
+            for node in self.files.nodes().all(inode) {
+                if holders.len() < MAX_LOCKS && self.client.is_open_for_writing(inode) {
+                    holders.entry(node).or_insert_with(|| self.hold_until_back(node));
+                }
+                let is_due = holders.get_mut(&node).is_none_or(|holder| {
+                    holder.rounds += 1;
+                    holder.rounds > ROUNDS_FOR_LOCK || holder.has_lock.load(Relaxed)
+                });
+                if is_due && self.client.may_miss_sizes(inode) {
+                    self.inflate_node(node);
+                }
+            }
+        }
+    }
+
+    fn hold_until_back(self: &Arc<Self>, node: u64) -> LockHolder {
+        let holder = LockHolder { has_lock: Arc::default(), rounds: 0 };
+        let (sizes, inode, has_lock) = (self.clone(), self.inode(node), holder.has_lock.clone());
+        self.threads.run(move || {
+            let is_needed = || sizes.client.may_miss_sizes(inode) && !sizes.is_quiescing.load(Relaxed);
+            let Ok(Some(lock)) = sizes.lock_while(node, |_| is_needed()) else { return };
+            has_lock.store(true, Relaxed);
+            while is_needed() && sizes.client.is_open_for_writing(inode) {
+                std::thread::sleep(INFLATE_INTERVAL);
+            }
+            if !sizes.client.may_miss_sizes(inode) {
+                // If this fails, the next append or the next round of `resume` tries again.
+                let _ = sizes.lower(lock, &|| sizes.size_if_heard(inode));
+            }
+        });
+        holder
+    }
+
+    /// Whether the size is inflated, although this host is back.
+    fn must_deflate(&self, node: u64) -> bool {
+        self.look(node, RememberedSize::high) >= INFLATED_SIZE
+            && !self.client.may_miss_sizes(self.inode(node))
+            && !self.is_quiescing.load(Relaxed)
+            && remembered_size(node).is_ok_and(|size| size >= INFLATED_SIZE)
+    }
+
+    /// Call before answering a request whose caller may have the inode lock, for which an append may be waiting. `lock` is for a
+    /// caller that is known to have it.
+    pub fn deflate(self: &Arc<Self>, node: u64, lock: Option<&InodeLock>) {
+        if !self.must_deflate(node) {
+            return;
+        }
+        let barrier = lock.is_none().then(|| self.bar(node)).flatten();
+        if let Some(lock) = lock.or(barrier.as_ref()) {
+            // The call itself has succeeded, and the third rule remains.
+            let _ = self.lower_by_stat(lock, &|| self.client.size(self.inode(node)));
+        }
+    }
+}
+
+impl Adapter {
+    /// Waits until this host is back, and then fails an append that would leave the inflated size in its descriptor's position.
+    /// The next plain `write` would go there. The append's repetition finds the true size.
+    pub(in crate::adapter) fn refuse_inflated_append(&self, node: u64, part: &Part) -> Result<()> {
+        let (header, inode) = (part.header, InodeId(part.header.node));
+        if part.transfer.offset < INFLATED_SIZE
+            || !self.sizes.look(node, |it| it.may_have_been(part.transfer.offset, header.unique))
+        {
+            return Ok(());
+        }
+        let look =
+            move || caller::system_call(header.pid).filter(|_| !caller::is_io_uring_worker(header.pid));
+        let sets_position = match self.inspections.run(header, look) {
+            Some(SystemCall::Write(write)) => {
+                write.offset.is_none() && (part.has_o_append() || write.flags & libc::RWF_APPEND != 0)
+            }
+            Some(SystemCall::IoSubmit { .. }) => false,
+            _ => true,
+        };
+        while sets_position && self.client.may_miss_sizes(inode) {
+            pause_for(BRIEF_WAIT)?;
+        }
+        if !sets_position || self.client.published_attributes(inode).errno()?.size >= INFLATED_SIZE {
+            return Ok(());
+        }
+        self.sizes.deflate(node, None);
+        Err(AMBIGUOUS)
+    }
+}

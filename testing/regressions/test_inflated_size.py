@@ -1,0 +1,118 @@
+"""No append takes its limit or its position from the size that a cut-off host gives its kernel."""
+
+import ctypes
+import errno
+import fcntl
+import os
+import resource
+import signal
+from collections.abc import Callable
+
+from harness import (
+    Lab,
+    checked,
+    expect,
+    in_process,
+    in_thread,
+    known_issue,
+    libc,
+    read_file,
+    wait_until,
+    write_file,
+)
+from harness.reads import remembered_size
+
+INFLATED_SIZE = 1 << 62
+
+
+def append(descriptor: int) -> int:
+    """Appends three bytes, and returns the position. Unlike Python's calls, this does not hide an EINTR."""
+    record = ctypes.create_string_buffer(b"new")
+    vector = (ctypes.c_long * 2)(ctypes.addressof(record), 3)
+    checked(libc.pwritev2(descriptor, vector, 1, ctypes.c_long(-1), os.RWF_APPEND))
+    return os.lseek(descriptor, 0, os.SEEK_CUR)
+
+
+def open_log(lab: Lab, name: str, flags: int = 0) -> int:
+    descriptor = os.open(lab.path(0, name), os.O_RDWR | os.O_CREAT | flags)
+    os.write(descriptor, b"old")
+    return descriptor
+
+
+def healer(lab: Lab) -> Callable[[], object]:
+    """Call before any file is open: a process that started later would close its copies, and so wait."""
+    reader, writer = os.pipe()
+    in_process(lambda: (os.read(reader, 1), lab.do("heal", "mount-0")))
+    return lambda: os.write(writer, b"x")
+
+
+def limit_file_sizes() -> None:
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 50, resource.RLIM_INFINITY))
+
+
+def test_appends_on_a_cut_off_host_get_the_true_size(lab: Lab) -> None:
+    lab.up()
+    heal = healer(lab)
+    earlier_calls: dict[str, Callable[[int], object]] = {
+        "nothing": lambda _: None,
+        "fcntl": lambda log: fcntl.fcntl(log, fcntl.F_SETFL, os.O_APPEND),
+        "fsync": os.fsync,
+        "fchmod": lambda log: os.fchmod(log, 0o600),
+        "overwrite": lambda log: os.pwritev(log, [b"o"], 0, os.RWF_DSYNC),
+    }
+    logs = {name: open_log(lab, name) for name in earlier_calls}
+    lab.do("cut", "mount-0")
+    earlier = [in_thread(earlier_calls[name], log) for name, log in logs.items()]
+    wait_until(lambda: min(map(remembered_size, logs.values())) >= INFLATED_SIZE, "the sizes are inflated")
+    limit_file_sizes()
+    appends = {name: in_thread(append, log).settle(0.1) for name, log in logs.items()}
+    heal()
+    positions = {name: call.outcome(60) for name, call in appends.items()}
+    expect(set(positions.values()) == {6}, f"behind each earlier call, the position is {positions}")
+    assert all(call.has_ended(30) for call in earlier)
+    assert {read_file(lab.path(1, name)) for name in logs} == {b"oldnew"}
+
+
+def append_behind_a_killed_call(lab: Lab, prepare: Callable[[], None]) -> tuple[int, object]:
+    """That append gets the inode lock ahead of the mount. Returns its descriptor and its outcome."""
+    lab.up()
+    heal = healer(lab)
+    log, other = open_log(lab, "log"), os.open(lab.path(0, "log"), os.O_RDONLY)
+    # This host then has no lease, so an `lseek` must ask meta.
+    write_file(lab.path(1, "log"), b"o", 0)
+    lab.do("cut", "mount-0")
+    seek = in_process(os.lseek, other, 0, os.SEEK_END).settle()
+    prepare()
+    call = in_thread(append, log).settle()
+    wait_until(lambda: remembered_size(log) >= INFLATED_SIZE, "the size is inflated")
+    seek.kill()
+    call.has_ended(2)
+    heal()
+    return log, call.outcome(60)
+
+
+def test_an_append_that_has_read_the_inflated_size_does_not_set_the_position(lab: Lab) -> None:
+    log, outcome = append_behind_a_killed_call(lab, lambda: None)
+    if getattr(outcome, "errno", None) == errno.EINTR:
+        outcome = append(log)
+    expect(outcome == 6, f"the position is {outcome}")
+    assert read_file(lab.path(1, "log")) == b"oldnew"
+
+
+@known_issue("append-took-the-inflated-size")
+def test_an_append_behind_a_killed_call_does_not_exceed_the_size_limit(lab: Lab) -> None:
+    _, outcome = append_behind_a_killed_call(lab, limit_file_sizes)
+    expect(outcome == 6, f"the append gives {outcome}")
+
+
+def test_a_mount_that_holds_inode_locks_can_be_stopped(lab: Lab) -> None:
+    lab.up()
+    heal, serving = healer(lab), lab.pid("mount-0")
+    log = open_log(lab, "log", os.O_DSYNC)
+    lab.do("cut", "mount-0")
+    wait_until(lambda: remembered_size(log) >= INFLATED_SIZE, "the size is inflated")
+    call = in_thread(append, log).settle()
+    os.kill(lab.supervisor("mount-0"), signal.SIGTERM)
+    expect(isinstance(call.outcome(60), OSError), "the append is not failed")
+    heal()
+    wait_until(lambda: not os.path.exists(f"/proc/{serving}"), "the mount has stopped")
