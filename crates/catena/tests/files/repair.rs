@@ -158,7 +158,7 @@ fn a_server_that_was_refilled_under_load_alone_holds_every_acknowledged_write() 
 /// In a new cluster of three, each server is the head of some chains, the middle of some and the tail of others.
 #[test]
 fn any_one_member_serves_reads_and_holds_writes_until_it_has_a_second() {
-    let cluster = Cluster::skipping_silent_witnesses(3);
+    let cluster = Cluster::up();
     let client = cluster.client();
     let mut files = populate(&client, 1);
     cluster.wipe_all(&[0, 2]);
@@ -178,7 +178,7 @@ fn any_one_member_serves_reads_and_holds_writes_until_it_has_a_second() {
 
 #[test]
 fn new_files_go_round_the_chains_that_hold_writes() {
-    let cluster = Cluster::skipping_silent_witnesses(6);
+    let cluster = Cluster::of(6, 1);
     let client = cluster.client();
     store(&client, "old", &pattern(1, BLOCK));
     let members = cluster.members_of_a_chain_in_use();

@@ -47,7 +47,7 @@ fn a_stalled_drive_is_written_around_demoted_named_and_let_back() {
 
 #[test]
 fn appends_and_small_writes_return_while_a_checkpoint_is_stuck_on_slow_chains() {
-    let cluster = Cluster::skipping_silent_witnesses(3);
+    let cluster = Cluster::up();
     let host = Client::connect(Config { write_behind_mib: 32, ..cluster.config() }).unwrap();
     let logs = [&host, &cluster.client()].map(|client| File::open(client, "log"));
     let append = |number: u8| {

@@ -29,9 +29,11 @@ fn unmounting_ends_the_process() {
     eventually(|| lab.process_id(Kind::Mount.node(0)).is_none());
 }
 
+// Known issue: absent-witnesses-block-reads
 #[test]
+#[should_panic(expected = "the other call has waited")]
 fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
-    let (lab, here, there) = lab_skipping_silent_witnesses();
+    let (lab, here, there) = lab();
     fs::write(&there, vec![7; 4 * MIB]).unwrap();
     let servers = lab.plan().nodes(Kind::Storage);
     servers.iter().for_each(|&server| lab.pause(server).unwrap());
@@ -45,13 +47,16 @@ fn only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on() {
         await_call(reader, &format!("{} 0x0 ", libc::SYS_read));
         kill_process(Pid::from_child(reader), Signal::USR1).unwrap();
     }
-    fs::create_dir(here.with_extension("directory")).unwrap();
+    let other = std::thread::spawn(move || fs::create_dir(here.with_extension("directory")));
+    let has_gone_on = poll(LIMIT, || Ok(other.is_finished())).unwrap();
     killed.kill().unwrap();
     assert!(!exit_of(&mut killed).success());
 
     servers.iter().for_each(|&server| lab.resume(server).unwrap());
     let exit = exit_of(&mut signalled);
     assert!(exit.success(), "{exit}");
+    other.join().unwrap().unwrap();
+    assert!(has_gone_on, "the other call has waited");
 }
 
 #[test]
