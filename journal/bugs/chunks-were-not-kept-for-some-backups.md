@@ -17,4 +17,4 @@ and neither of those commands tells it.
 Meta cannot tell the previous release's `backup` from its `fsck`, so both count as failed backups, and release no chunks.
 
 **Test.** `a_replaced_chunk_is_kept_for_a_backup_from_before_the_upgrade_was_finalised` in `crates/meta/src/volume/tests/frozen_chunks.rs`.
-`test_a_backup_that_has_been_restored_can_be_restored_again_after_an_append` and `test_chunks_are_kept_for_a_backup_by_the_previous_releases_command` in `testing/regressions/test_restores.py`.
+`test_a_backup_that_has_been_restored_can_be_restored_again_after_an_append` in `testing/regressions/test_restores.py`.

@@ -17,5 +17,5 @@ be raised. So if the file has shrunk, the kernel gets an invented size, and the 
 **Cost.** A hidden writer of slices gets `EINTR` once when it writes at an outdated end of the file, or over 8 MiB beyond one, and so can an
 asynchronous writer. A program that does not repeat the call fails. A hidden write at the true end takes ownership of the file.
 
-**Test.** `a_flagged_append_goes_to_the_true_end_of_a_file_that_has_a_gap_or_has_shrunk` and
-`a_refused_long_append_leaves_no_part_past_the_end` in `crates/catena/tests/mount/hidden_callers.rs`.
+**Test.** `test_a_hidden_caller_is_refused_from_its_first_call_and_the_log_says_why` in `testing/regressions/test_mount_privileges.py` shows that no such caller can write.
+For other callers, `an_append_asked_of_one_call_goes_to_the_true_end` in `crates/catena/tests/mount/stale_size.rs`, and `test_a_refused_long_append_leaves_no_part_and_can_be_repeated` in `testing/regressions/test_inspected_callers.py`.

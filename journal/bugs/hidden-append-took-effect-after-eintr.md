@@ -13,4 +13,4 @@ A job that repeats the append stores the record twice. It is a gap in [an earlie
 
 **Cost.** None.
 
-**Test.** `test_a_hidden_callers_append_that_gives_eintr_at_sigterm_has_not_happened` in `testing/regressions/test_write_guarantees.py`. It depends on a race, so it does not fail every time without the fix.
+**Test.** `test_an_append_that_gives_eintr_at_sigterm_has_not_happened` in `testing/regressions/test_write_guarantees.py`. It depends on a race, so it does not fail every time without the fix.

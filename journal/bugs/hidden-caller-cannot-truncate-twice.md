@@ -14,4 +14,4 @@ the kernel may have yet to apply the truncate. So the old length was still a pos
 
 **Cost.** A mount that [cannot take the lock](../followed-sizes.md#raising-under-the-inode-lock) waits out the second in that `open`. The same goes for an `open` after `touch` or `chmod`.
 
-**Test.** `test_a_hidden_caller_can_empty_another_hosts_log_again_at_once` in `testing/regressions/test_stale_kernel_state.py`, with and without the lock.
+**Test.** `test_a_host_can_empty_another_hosts_log_again_at_once` in `testing/regressions/test_stale_kernel_state.py`, with and without the lock.

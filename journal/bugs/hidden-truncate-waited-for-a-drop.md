@@ -12,4 +12,4 @@ But the mount first fetches the size for a hidden caller, and then may only set 
 
 **Fix.** The mount tells the client for the whole of the request.
 
-**Test.** `test_a_hidden_caller_with_modified_pages_can_truncate_the_file_to_its_size` in `testing/regressions/test_mapped_stores.py`.
+**Test.** `test_a_caller_with_modified_pages_can_truncate_the_file_to_its_size` in `testing/regressions/test_mapped_stores.py`.

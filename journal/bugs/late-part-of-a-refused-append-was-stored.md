@@ -13,4 +13,4 @@ A late part that has the very same 16 MiB as a refused one is therefore taken fo
 
 **Cost.** A new write by a hidden caller that starts just there gives `EINTR` once.
 
-**Test.** `test_a_late_part_of_a_refused_append_is_not_stored_because_the_file_ends_at_its_offset` in `testing/regressions/test_inspected_callers.py`.
+**Test.** `test_a_refused_long_append_leaves_no_part_and_can_be_repeated` and `test_a_long_asynchronous_append_is_in_order_even_if_a_part_starts_at_an_old_size` in `testing/regressions/test_inspected_callers.py`.

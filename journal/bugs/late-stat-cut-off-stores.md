@@ -18,4 +18,4 @@ such a reply. And a second `stat` could see the growth before its announcement, 
 **Cost.** The kernel also ignores any other reply that is on its way then, as after any raise that changes the size.
 
 **Test.** `test_a_store_outlives_a_late_stat_from_when_the_file_was_shorter` in `testing/regressions/test_stale_kernel_state.py`, and
-`the_kernel_ignores_a_smaller_size_that_was_fetched_before_the_file_grew_back` and the test after it in `crates/mount/src/kernel/tests.rs`.
+`no_order_of_calls_beside_another_hosts_growth_misleads_the_mount` in `crates/mount/src/kernel/size_model.rs`.

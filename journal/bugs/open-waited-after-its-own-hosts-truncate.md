@@ -10,4 +10,4 @@
 
 **Fix.** It waits only if there is an earlier size to rule out.
 
-**Test.** `test_an_open_does_not_wait_after_a_hidden_caller_has_extended_the_file` in `testing/regressions/test_stale_kernel_state.py`.
+**Test.** `test_an_open_does_not_wait_after_a_truncate_has_extended_the_file` in `testing/regressions/test_stale_kernel_state.py`.

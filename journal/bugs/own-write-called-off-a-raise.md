@@ -17,4 +17,4 @@ A raise checked that bound against the kernel once, at its start. A write that c
 Two hidden callers that append with `RWF_APPEND` got 0.59 to 0.66 `EINTR`s for each append, against 0.61 to 0.68 before (two runs of 6 s each for two hosts and for two nodes).
 
 **Test.** `test_a_returned_write_is_inside_the_file_while_another_extends_it` in `testing/regressions/test_aliases.py`, and
-`an_own_write_after_the_check_does_not_call_off_a_raise_for_another_host` in `crates/mount/src/kernel/tests.rs`.
+`no_order_of_calls_beside_another_hosts_growth_misleads_the_mount` in `crates/mount/src/kernel/size_model.rs`.

@@ -10,4 +10,4 @@
 
 **Fix.** The size is not raised if the file ends at the write's offset. A write there replaces nothing, so the raise has nothing to protect.
 
-**Test.** `test_a_refusal_does_not_make_an_append_of_a_noappend_write_at_the_end` in `testing/regressions/test_inspected_callers.py`.
+**Test.** `test_a_noappend_write_at_an_old_end_goes_there_or_fails` in `testing/regressions/test_inspected_callers.py`.

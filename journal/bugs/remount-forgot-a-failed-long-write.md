@@ -14,4 +14,4 @@ A remount lets the calls in flight finish and holds up new ones, so the old proc
 **Cost.** One record for each file that has had a failed write. A new process does not know whether that write was long, so a hidden caller's next `ftruncate` of such a file gives `EINTR` once.
 The previous release neither writes nor reads the record.
 
-**Test.** `test_a_new_serving_process_knows_that_a_part_of_a_long_write_has_failed` in `testing/regressions/test_inspected_callers.py`.
+**Test.** `test_a_long_append_that_fails_during_a_remount_erases_no_other_hosts_bytes` in `testing/regressions/test_restarts_of_mounts.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Another host's `stat` of a growing file, and so its `ls -l`, waits for the owner's buffered writes to reach their chains, even during an outage. The owner's writes wait meanwhile.
 
-**Test.** `test_a_size_that_another_host_has_seen_outlives_the_writer` and `test_a_hidden_append_leaves_no_hole_where_another_hosts_record_was_dropped` in `testing/regressions/test_write_guarantees.py`.
+**Test.** `test_a_size_that_another_host_has_seen_outlives_the_writer` and `test_a_flagged_append_leaves_no_hole_where_another_hosts_record_was_dropped` in `testing/regressions/test_write_guarantees.py`.

@@ -17,5 +17,5 @@ The previous release was right in those cases. For any caller, several in a hund
 A read of several pages past the end fails even after the last page has been answered. The kernel repeats it for one page if it needs to.
 So does the first read of a single page there. Without that, about 1 in 150 runs of `splice` still gave zeros if read-ahead ended with one page and the mount's threads were short of a core.
 
-**Test.** In `testing/regressions/test_stale_kernel_state.py`: `test_sendfile_gives_nothing_past_the_end_just_after_a_hidden_callers_own_truncate`,
-`test_splice_gives_nothing_past_the_end_after_a_refused_append_and_writes_of_its_own_host`, `test_splice_stops_at_the_end_of_a_long_file_that_another_host_has_shortened` and the test after it.
+**Test.** In `testing/regressions/test_stale_kernel_state.py`: `test_sendfile_gives_nothing_past_the_end_just_after_its_hosts_own_truncate`,
+`test_splice_gives_nothing_past_the_end_after_an_append_and_writes_of_its_own_host`, `test_splice_stops_at_the_end_of_a_long_file_that_another_host_has_shortened` and the test after it.

@@ -14,4 +14,4 @@ The next growth up to that bound would raise nothing. That gives [a false end of
 
 **Cost.** Such a raise is repeated. Not measured.
 
-**Test.** `a_slow_raise_does_not_count_if_the_kernel_has_learned_a_smaller_size_since` in `crates/mount/src/kernel/tests.rs`.
+**Test.** `no_order_of_calls_beside_another_hosts_growth_misleads_the_mount` in `crates/mount/src/kernel/size_model.rs`.

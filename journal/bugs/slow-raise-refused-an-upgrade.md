@@ -16,5 +16,5 @@ can add a second lease to that. So an upgrade now waits for any call until its 4
 
 **Cost.** If a call hangs, `catena remount` takes 40 s to fail, and not 10 s. Writers on that mount go at the speed of the drives meanwhile.
 
-**Test.** `test_an_upgrade_waits_for_a_slow_raise_of_the_remembered_size` in `testing/regressions/test_stale_kernel_state.py`, and
+**Test.** `test_an_upgrade_does_not_lose_a_slow_raise_of_the_remembered_size` in `testing/regressions/test_stale_kernel_state.py`, and
 `test_an_upgrade_waits_for_a_write_that_another_host_holds_up_for_more_than_a_lease` in `testing/regressions/test_mount_hangs.py`. That one uses a failover, because the lab cannot time a series of crashes exactly enough.

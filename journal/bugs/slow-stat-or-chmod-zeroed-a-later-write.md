@@ -21,5 +21,4 @@ Under a meta leader of the last release, such calls beside other hosts' appends 
 The call [now asks for ownership after two](chmod-zeroed-a-later-write-during-an-upgrade.md), but that measurement has not been repeated.
 
 **Test.** `test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_shorter` in `testing/regressions/test_mapped_stores.py`, which shows the bug only on a busy machine.
-`a_short_page_read_does_not_prove_that_the_kernel_has_the_smaller_size` in `crates/mount/src/kernel/tests.rs` covers the first cause.
-The case with `chmod` still failed in 2 runs of 15 under a load of 400, while the other two passed. It is marked as part of the earlier bug, which is still open.
+`no_order_of_calls_beside_another_hosts_growth_misleads_the_mount` in `crates/mount/src/kernel/size_model.rs` covers the mount's knowledge of the kernel's size.

@@ -3,6 +3,7 @@
 import os
 import re
 import runpy
+from collections.abc import Iterator
 from pathlib import Path
 
 from harness.sandbox import REPOSITORY
@@ -15,15 +16,17 @@ STATUS = re.compile(r"^\*\*Status:\*\* (fixed|partly fixed|open|kernel limit|not
 OPEN = ("open", "partly fixed")
 
 
-def marked_slugs():
-    slugs = set()
-    for top in ("crates", "python", "testing"):
+def sources() -> Iterator[Path]:
+    for top in ("crates", "python", "scripts", "testing"):
         for directory, children, names in os.walk(REPOSITORY / top):
             children[:] = [child for child in children if child != "target"]
-            for source in (Path(directory, name) for name in names):
-                if source.suffix in MARKS:
-                    slugs.update(MARKS[source.suffix].findall(source.read_text()))
-    return slugs - {"SLUG"}
+            yield from (Path(directory, name) for name in names if Path(name).suffix in MARKS)
+
+
+def marked_slugs():
+    return {slug for source in sources() for slug in MARKS[source.suffix].findall(source.read_text())} - {
+        "SLUG"
+    }
 
 
 def entries():
@@ -54,6 +57,17 @@ def test_every_open_bug_has_a_mark_or_says_why_no_test_can_show_it():
         slug for slug, text in open_entries().items() if not re.search(r"\*\*Test\.\*\* None\b.{20}", text)
     }
     assert sorted(testable - marked_slugs()) == []
+
+
+def test_every_test_that_an_entry_names_exists() -> None:
+    """A test's name is a sentence, so any name of four words or more is taken for one."""
+    words = {word for source in sources() for word in re.findall(r"\w+", source.read_text())}
+    named = {
+        (slug, name)
+        for slug, text in entries().items()
+        for name in re.findall(r"`(\w+)[`\[]", text.partition("**Test.**")[2])
+    }
+    assert sorted((slug, name) for slug, name in named if name.count("_") >= 3 and name not in words) == []
 
 
 def test_the_known_issues_are_exactly_the_open_bugs_and_the_readme_has_the_worst():

@@ -174,3 +174,19 @@ def test_asynchronous_overwrites_succeed_across_remounts(lab: Lab) -> None:
         lab.catena("remount", lab.path(0))
         failures = eventually(lambda: [it.outcome() for it in writers if it.has_ended()], 0.3)
         expect(not failures, f"an overwrite gives {failures[:1]}")
+
+
+def test_a_long_append_that_fails_during_a_remount_erases_no_other_hosts_bytes(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("log")
+    log = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_DIRECT | os.O_APPEND)
+    write_file(there, b"theirs", 0)
+    lab.admin("quota", "--bytes", "24M")
+    lab.do("pause", "meta-0")
+    append = in_thread(lambda: AsyncIo.write(log, bytes(32 * MIB), 0).wait()).settle()
+    remount = lab.spawn(lab.binary, "remount", lab.path(0))
+    remount.has_ended(1)  # It waits for the append, so the kernel's truncate goes to the successor.
+    lab.do("resume", "meta-0")
+    assert isinstance(append.outcome(60), OSError)
+    remount.result()  # It may give up on the paused cluster, which must lose nothing either.
+    expect((found := read_file(there, 0, 6)) == b"theirs", f"the log begins with {found!r}")
