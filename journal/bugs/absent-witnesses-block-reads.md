@@ -14,3 +14,4 @@ Reading a dead writer's file needs a change too, which takes its lease.
 
 **Test.** `test_a_dead_writers_synced_bytes_can_be_read_while_another_of_its_chains_is_down` in `testing/regressions/test_client_stalls.py`,
 and `test_a_listing_goes_on_while_an_unrelated_change_waits_for_the_witnesses` in `testing/regressions/test_unrelated_waits.py` are expected to fail.
+So is `only_a_fatal_signal_ends_a_stalled_read_and_other_calls_go_on` in `crates/catena/tests/mount/lifecycle.rs`. Its other call is a `mkdir`, which waits for as long as every witness is frozen.

@@ -1,6 +1,6 @@
 # Root in a container posed as a supervisor
 
-**Status:** fixed. **Kind:** security. **Area:** security.
+**Status:** partly fixed. **Kind:** security. **Area:** security.
 
 **How it showed.** `catena remount` reported success, and the mount still ran the old release.
 
@@ -14,4 +14,7 @@ sent. Before Linux 6.16, `/proc` does not say which mount such a descriptor serv
 
 **Cost.** Before Linux 6.16, the command lists every process's descriptors once for each mount.
 
-**Test.** `test_root_in_a_container_cannot_answer_for_a_supervisor` in `testing/regressions/test_hostile_users.py`.
+**Still open.** On those kernels any `/dev/fuse` counts as evidence (`mount/src/supervisor/control.rs`). The command could also demand that the listener is in its own user and PID namespaces.
+
+**Test.** None for what is left, which needs a kernel before Linux 6.16.
+`test_root_in_a_container_cannot_answer_for_a_supervisor` in `testing/regressions/test_hostile_users.py`.

@@ -30,4 +30,4 @@ and stops at about a hundred. Pages behind those stay until the serving process 
 
 **Test.** `test_a_frozen_serving_process_leaves_no_old_page_behind_many_modified_ones` in `testing/regressions/test_stale_mappings.py` is expected to fail.
 `test_a_mapping_does_not_outlive_its_hosts_lease` in `testing/regressions/test_stale_kernel_state.py`, and `test_a_mapping_is_current_while_hosts_with_modified_pages_truncate_the_file` in `test_store_order.py`.
-`test_a_load_of_a_cached_page_needs_no_process_of_the_mount` in `test_kernel_limits.py` pins the kernel's part.
+`test_a_mapping_gives_no_old_bytes_while_its_whole_mount_is_frozen` in `test_stale_mappings.py` shows the kernel's part, and is expected to fail too.

@@ -11,4 +11,4 @@ On ext4 it never did.
 
 **Fix.** None has been built. Answer a lookup that overlaps this host's rename of that name with the old entry.
 
-**Test.** `test_getcwd_follows_its_own_hosts_rename_beside_lookups_of_the_old_name` in `testing/regressions/test_kernels_own_answers.py` is expected to fail.
+**Test.** `test_getcwd_follows_its_own_hosts_rename_beside_lookups_of_the_old_name` in `testing/regressions/test_kernels_own_answers.py` is expected to fail, though not in every run.

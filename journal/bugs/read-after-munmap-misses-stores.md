@@ -35,6 +35,6 @@ That limit is the mount's own. Without it, a truncate that has sent no request c
 **Cost.** One new request. Such a drop waits for the other hosts' drops, and for the lease of a dead reader to run out.
 Before Linux 6.16, hosts that open a file for writing and only read its mapping take turns.
 
-**Test.** None for what is left. One that set the other host's `max_background` to 0 behind its first write-back showed the old bytes whenever it ended, but sometimes hung, and was not kept.
+**Test.** `test_a_host_whose_write_backs_are_held_up_sees_anothers_stores_after_munmap` in `testing/regressions/test_held_up_hosts.py` is expected to fail, though not in every run.
 For the fix, `test_another_host_sees_the_stores_after_munmap` and the four tests after it, in `testing/regressions/test_mapped_stores.py`.
-`test_munmap_cannot_fail_on_a_host_that_stays_cut_off_and_the_stores_arrive_later` pins the kernel's part.
+`test_munmap_on_a_host_that_stays_cut_off_does_not_return_before_its_stores_can_be_read` there shows the kernel's part, and is expected to fail too.

@@ -14,9 +14,7 @@ from harness import (
     MIB,
     PAGE,
     Lab,
-    Mapping,
     attempt,
-    eventually,
     expect,
     in_thread,
     write_file,
@@ -74,16 +72,3 @@ def test_python_does_not_end_a_compressed_file_that_a_daemon_thread_keeps(lab: L
     except EOFError:
         return
     expect(path.stat().st_size == 0, f"the unclosed file reads as a complete one, with {found}")
-
-
-def test_a_load_of_a_cached_page_needs_no_process_of_the_mount(lab: Lab) -> None:
-    lab.up()
-    here, there = lab.paths("file")
-    write_file(there, b"old")
-    mapping = Mapping(os.open(here, os.O_RDONLY), 3, writable=False)
-    assert mapping.load(0, 3) == b"old"
-    lab.do("pause", "mount-0")
-    write_file(there, b"new", 0)
-    expect(attempt(mapping.load, 0, 3) == b"old", "the kernel has let the page expire")
-    lab.do("resume", "mount-0")
-    expect(eventually(lambda: mapping.load(0, 3) == b"new"), "the mount runs again, and the page stays")

@@ -81,7 +81,7 @@ def test_getcwd_follows_another_hosts_move_of_the_directory(lab: Lab) -> None:
     expect(has_followed, "getcwd gives the old path until the directory is used")
 
 
-@known_issue("own-rename-beside-a-lookup-breaks-getcwd")
+@known_issue("own-rename-beside-a-lookup-breaks-getcwd", sometimes=True)
 def test_getcwd_follows_its_own_hosts_rename_beside_lookups_of_the_old_name(lab: Lab) -> None:
     lab.up(mounts=1)
     names = [lab.path(0, f"run-{number}") for number in range(30)]

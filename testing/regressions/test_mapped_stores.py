@@ -379,15 +379,16 @@ def test_another_host_sees_the_stores_after_munmap(lab):
     expect(found == b"new", f"munmap has returned, and another host reads {found}")
 
 
-def test_munmap_cannot_fail_on_a_host_that_stays_cut_off_and_the_stores_arrive_later(lab):
+@known_issue("read-after-munmap-misses-stores")
+def test_munmap_on_a_host_that_stays_cut_off_does_not_return_before_its_stores_can_be_read(lab):
     skip_before_linux_6_16()
     lab.up()
     mapping, reader = stored_to_while_another_host_reads(lab)
     lab.do("cut", "mount-0")
     found = [attempt(mapping.unmap), os.pread(reader, 3, 0)]
-    expect(found == [None, b"old"], f"munmap and another host's read give {found}")
     lab.do("heal", "mount-0")
-    expect(eventually(lambda: os.pread(reader, 3, 0) == b"new"), "the stores never arrive")
+    assert eventually(lambda: os.pread(reader, 3, 0) == b"new"), "the stores never arrive"
+    expect(found != [None, b"old"], "munmap has returned, and another host reads the old bytes")
 
 
 @pytest.mark.parametrize("case", ["two hosts store", "truncate"])

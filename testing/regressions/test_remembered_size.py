@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import errno
 import fcntl
 import itertools
 import mmap
@@ -143,7 +142,8 @@ def write_unseen(lab: Lab, descriptor: int, offset: int, data: bytes = b"x") -> 
     return write.outcome()
 
 
-def test_a_write_at_a_size_that_was_raised_without_the_lock_is_refused_however_late(lab: Lab) -> None:
+@known_issue("valid-calls-fail-with-no-fault")
+def test_a_write_at_a_size_that_was_raised_without_the_lock_succeeds(lab: Lab) -> None:
     """Such a raise can make the kernel let an append go, which then looks like this write."""
     lab.up(mounts=3)
     here, there, _ = lab.paths("file")
@@ -154,12 +154,11 @@ def test_a_write_at_a_size_that_was_raised_without_the_lock_is_refused_however_l
         os.fstat(ours)
     os.pwrite(ours, b"33", 4)
     time.sleep(2.1)
-    assert [write_unseen(lab, ours, 3), getattr(write_unseen(lab, ours, 2), "errno", None)] == [
-        1,
-        errno.EINTR,
-    ]
-    assert read_file(there) == b"112x33"
-    assert (write_unseen(lab, ours, 2), read_file(there)) == (1, b"11xx33")
+    assert write_unseen(lab, ours, 3) == 1
+    if isinstance(outcome := write_unseen(lab, ours, 2), InterruptedError):
+        assert read_file(there) == b"112x33" and write_unseen(lab, ours, 2) == 1
+    assert read_file(there) == b"11xx33"
+    expect(outcome == 1, f"the write gives {outcome!r}")
 
 
 def test_writes_at_a_size_that_was_raised_without_the_lock_are_not_refused_for_ever(lab: Lab) -> None:

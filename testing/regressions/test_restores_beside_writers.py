@@ -188,3 +188,16 @@ def test_a_restore_finds_a_shared_write_into_a_gap_that_another_host_had_made(la
     for file in ours, theirs:
         os.close(file)
     expect_restored_or_listed(lab.path(1, "array"), CHUNK + MIB, bytes(len(LATER)), restore(lab))
+
+
+@known_issue("doubt-covers-intact-bytes")
+def test_a_restore_keeps_the_bytes_before_a_cut_although_the_file_has_grown_again(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("log")
+    write_file(here, 2 * OLD)
+    back_up(lab)
+    os.truncate(here, len(OLD))
+    write_file(here, LATER, len(OLD))
+    restore(lab)
+    found = attempt(read_file, there, 0, len(OLD), seconds=60)
+    expect(found == OLD, f"the bytes that nobody changed read {summary(found)}")

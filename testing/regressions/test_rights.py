@@ -4,7 +4,7 @@ import errno
 import os
 
 from harness import MIB, Lab, attempt, expect, in_process, in_thread, known_issue, read_file, write_file
-from harness.wire import Session, record
+from harness.wire import Connection, Session, record
 from test_hostile_clients import CREATE, ROOT_OF_VOLUME_1, connect_to_meta, issue
 
 USER = 5001
@@ -55,3 +55,11 @@ def test_a_client_that_overstates_its_unsent_bytes_takes_no_room_from_other_volu
     claims.has_ended(3)  # The manager divides the room anew.
     outcome = attempt(write_file, lab.path(0, "file"), bytes(8 * MIB), seconds=20)
     expect(outcome is None, f"a write in another volume gives {outcome!r}")
+
+
+def test_an_operators_command_from_before_files_could_be_in_doubt_is_refused(lab: Lab) -> None:
+    lab.up(mounts=0)
+    manager = lab.flag("manager-0", "--listen"), lab.credentials("admin"), "manager"
+    Connection(*manager)
+    outcome = attempt(lambda: bool(Connection(*manager, version=8)))
+    expect(isinstance(outcome, ConnectionError), f"a connection with protocol 8 gives {outcome!r}")

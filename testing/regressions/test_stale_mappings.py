@@ -134,3 +134,18 @@ def test_a_program_on_a_host_with_read_only_credentials_never_runs_another_build
     first_page = next(it for it in Path(f"/proc/{job.pid}/maps").read_text().splitlines() if str(point) in it)
     found = attempt(read_file, f"/proc/{job.pid}/mem", int(first_page.split("-")[0], 16), len(NEW))
     expect(found != NEW, "the running program's memory has another host's bytes")
+
+
+@known_issue("mapping-stays-stale-on-a-cut-off-host")
+def test_a_mapping_gives_no_old_bytes_while_its_whole_mount_is_frozen(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, OLD)
+    mapping = Mapping(os.open(here, os.O_RDONLY), len(OLD), writable=False)
+    assert mapping.load(0, len(OLD)) == OLD
+    lab.do("pause", "mount-0")
+    write_file(there, NEW, 0)
+    found = attempt(mapping.try_load, 0, len(OLD), seconds=3)
+    lab.do("resume", "mount-0")
+    wait_until(lambda: mapping.load(0, len(NEW)) == NEW, "the mount has dropped the page", 30)
+    expect(found != OLD, "a load gives the old bytes after another host's synced write")

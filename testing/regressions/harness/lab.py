@@ -238,7 +238,8 @@ class Lab:
 
     def find_on_drive(self, server, data):
         """The offset of these bytes in the data file of the server's first drive, or -1."""
-        return (self.drive(server) / "data-0").read_bytes().find(data)
+        file = self.drive(server) / "data-0"
+        return file.read_bytes().find(data) if file.exists() else -1
 
     def flip_bit(self, server, data):
         """Corrupts the first of these bytes on the server's first drive."""

@@ -1,4 +1,4 @@
-# Intact bytes are in doubt after a chain's last member is lost during a rebuild
+# A doubt covers bytes that are intact
 
 **Status:** open. **Kind:** broken promise. **Area:** drives and chains.
 
@@ -11,4 +11,4 @@ After `catena trust` a file gave `EIO` until `catena accept`, and was then right
 
 **Fix.** None has been built. A former holder that left before the chain took its last write could vouch for all acknowledged ones.
 
-**Test.** None yet: the outside check's scenario `destruction_during_rebuild` shows it, and its steps have not been made into a regression test.
+**Test.** `test_a_restore_keeps_the_bytes_before_a_cut_although_the_file_has_grown_again` in `testing/regressions/test_restores_beside_writers.py` is expected to fail. No test has the lost member yet.
