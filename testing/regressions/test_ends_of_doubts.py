@@ -30,7 +30,6 @@ from harness.older_copies import (
 OLD, NEW = b"A" * 4096, b"N" * 4096
 
 
-@known_issue("restart-ends-a-doubt")
 def test_a_file_stays_in_doubt_through_restarts_after_its_lost_writes_were_discarded(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("file")
@@ -49,7 +48,6 @@ def test_a_file_stays_in_doubt_through_restarts_after_its_lost_writes_were_disca
         expect(not eventually(lambda: attempt(read_file, there) == OLD, 2), "the old bytes can be read")
 
 
-@known_issue("older-copy-takes-over-during-a-merge")
 @pytest.mark.parametrize("merge", ["automatic", "ordered"])
 def test_the_older_copy_stays_in_doubt_if_the_newer_one_dies_during_the_merge(lab: Lab, merge: str) -> None:
     def write_all(prefix: str, data: bytes) -> None:

@@ -24,7 +24,6 @@ from harness.older_copies import OTHERS, do_all_chains_wait, expect_contents_or_
 OLD, NEW, LOST = b"A" * 4096, b"N" * 4096, b"B" * 1000
 
 
-@known_issue("drive-vouches-for-writes-that-it-lost")
 def test_a_drive_that_lost_writes_and_kept_its_side_files_does_not_vouch_for_them(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("file")
@@ -47,7 +46,6 @@ def test_a_drive_that_lost_writes_and_kept_its_side_files_does_not_vouch_for_the
 
 
 # The manager evicts the first server if the steps during its cut take two seconds.
-@known_issue("old-copy-that-is-ahead-hides-a-rollback", sometimes=True)
 def test_a_known_old_copy_that_is_ahead_of_the_others_serves_no_old_bytes(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("file")
@@ -135,7 +133,6 @@ def test_lost_appends_give_an_error_in_a_file_that_is_not_dense(lab: Lab, histor
     expect_contents_or_error(there, LOST, len(OLD), len(LOST))
 
 
-@known_issue("accepting-data-loss-dismisses-witnesses")
 def test_trusting_older_chains_does_not_let_an_old_store_go_on_without_its_witnesses(lab: Lab) -> None:
     lab.up(servers=5, mounts=1)
     checkpoint, draft = lab.path(0, "checkpoint"), lab.path(0, "draft")

@@ -48,7 +48,6 @@ def test_a_snapshot_from_before_the_loss_can_be_read_however_many_have_followed(
     expect_contents(lab.path(1, "tree/.snapshots/before/file"), OLD)
 
 
-@known_issue("merged-file-stays-in-doubt")
 def test_a_merge_ends_the_doubt_although_the_drive_with_the_writes_has_rebooted(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("file")
@@ -69,7 +68,6 @@ def test_a_merge_ends_the_doubt_although_the_drive_with_the_writes_has_rebooted(
     expect(eventually(lambda: attempt(read_file, there) == NEW, 15), "the merged file cannot be read")
 
 
-@known_issue("corrupt-copy-gives-eio-while-good-ones-restart")
 def test_a_read_of_a_corrupt_block_waits_for_the_servers_that_have_good_copies(lab: Lab) -> None:
     lab.up(cache_mib=0)
     write_file(lab.path(0, "file"), data := os.urandom(128 * KIB))
@@ -94,7 +92,6 @@ def test_a_read_of_a_corrupt_block_waits_for_the_servers_that_have_good_copies(l
     expect((found := reading.outcome()) == data, f"the read gives {summary(found)}")
 
 
-@known_issue("resynced-drive-still-counts-as-an-old-copy", sometimes=True)
 def test_a_drive_that_was_once_an_old_copy_puts_nothing_in_doubt_at_a_later_power_cut(lab: Lab) -> None:
     lab.up(servers=4)
     here, there = lab.paths("file")

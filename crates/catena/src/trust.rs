@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use catena_chunk_client::{ChunkClient, Deadline};
-use catena_wire::manager::{Admin, Status, UnavailableChain, UnprovenChain};
+use catena_wire::manager::{Admin, MetaServer, Status, UnavailableChain, UnprovenChain};
 use catena_wire::meta::VolumeId;
 use serde_json::json;
 
@@ -46,8 +46,13 @@ pub fn run(options: &Options) -> Result<()> {
         .iter()
         .filter(|it| !it.older_copies.is_empty() && !unproven_ids.contains(&it.chain));
     let older = Vec::from_iter(older);
-    let is_ordered = options.drives_are_current || options.accept_data_loss;
-    let volumes = crate::witnesses::awaited(&cluster, &status, is_ordered);
+    // A leader knows that its store is current, and needs witnesses only for later changes. A server that has yet to lead
+    // does not, and no file would be in doubt for what its store has lost.
+    let dismisses =
+        |meta: &MetaServer| options.drives_are_current || options.accept_data_loss && meta.term.is_some();
+    let awaited = crate::witnesses::awaited(&cluster, &status, dismisses);
+    let is_ordered = awaited.iter().any(|volume| volume.is_dismissed);
+    let volumes = Vec::from_iter(awaited.into_iter().map(|volume| volume.sentence));
     let report = |trusted: bool, text: &str| {
         options.output.report(
             &json!({ "trusted": trusted, "chains": unproven, "older": older, "volumes": volumes }),

@@ -11,9 +11,17 @@ use crate::cluster::Cluster;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// One sentence for each volume that waits for witnesses. With `dismiss`, its meta servers stop waiting.
-pub fn awaited(cluster: &Cluster, status: &Status, dismiss: bool) -> Vec<String> {
-    let ask = |&MetaServer { volume, address, .. }: &MetaServer| {
+/// A volume that lacks witnesses.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Awaited {
+    pub sentence: String,
+    pub is_dismissed: bool,
+}
+
+/// The volumes that wait for witnesses. The meta servers for which `dismisses` holds stop waiting.
+pub fn awaited(cluster: &Cluster, status: &Status, dismisses: impl Fn(&MetaServer) -> bool) -> Vec<Awaited> {
+    let ask = |meta: &MetaServer| {
+        let (volume, address, dismiss) = (meta.volume, meta.address, dismisses(meta));
         let caller = Caller::<Meta>::new(&cluster.endpoint, address);
         runtime().spawn(async move {
             match caller.call(&Request::AwaitedWitnesses { dismiss }, ANSWER_TIMEOUT).await {
@@ -34,12 +42,11 @@ pub fn awaited(cluster: &Cluster, status: &Status, dismiss: bool) -> Vec<String>
     BTreeSet::from_iter(sentences).into_iter().collect()
 }
 
-fn describe(volume: u32, names: &[String], is_dismissed: bool) -> Option<String> {
+fn describe(volume: u32, names: &[String], is_dismissed: bool) -> Option<Awaited> {
     let verb = if is_dismissed { "goes on without" } else { "waits for" };
-    (!names.is_empty()).then(|| {
-        format!(
-            "Volume {volume} {verb} {}, which alone may show whether its store has lost its last changes.",
-            names.join(", ")
-        )
-    })
+    let sentence = format!(
+        "Volume {volume} {verb} {}, which alone may show whether its store has lost its last changes.",
+        names.join(", ")
+    );
+    (!names.is_empty()).then_some(Awaited { sentence, is_dismissed })
 }

@@ -73,8 +73,9 @@ impl Replica {
     /// A fence needs no second copy. It carries no data, and its file cannot be read until it is in force.
     fn may_write(&mut self, step: &Step, chain_version: ChainVersion, write: &Write) -> Result<(), Refusal> {
         self.may_serve(step.now, chain_version)?;
+        // The driver relays a write unless it takes this replica for the head, and a reorder may have overtaken that.
         if !self.is_head() {
-            return Err(Refusal::Invalid);
+            return Err(Refusal::Unavailable);
         }
         let is_short = self.chain.members.len() < usize::from(self.chain.min_copies);
         let is_fence = write.operation == Operation::Fence;
@@ -121,6 +122,7 @@ impl Replica {
     fn decide(&mut self, step: &mut Step, write: &Write) -> Result<Decision, Refusal> {
         let before = step.index.state(write.chunk);
         let base = before.as_ref().filter(|state| !state.deleted).map(|state| state.version);
+        let deleted_at = before.as_ref().filter(|state| state.deleted).map(|state| state.version);
         let before = before.unwrap_or_default();
         match self.earlier_writers.latest(write.chunk, &before, write.request.client) {
             Ok(earlier)
@@ -155,7 +157,7 @@ impl Replica {
             state.mark_as_fence_on_one_copy();
         }
         self.earlier_writers.record(write.chunk, &before, &state);
-        Ok(Decision::New(Stage { chunk: write.chunk, state, base, patch, settled_below }))
+        Ok(Decision::New(Stage { chunk: write.chunk, state, base, patch, settled_below, deleted_at }))
     }
 }
 

@@ -45,6 +45,8 @@ pub struct Stage {
     pub patch: Patch,
     /// Every version below this is committed or aborted at the head, so a message about such a version is out of date.
     pub settled_below: Version,
+    /// The version that deleted the chunk, if the head still has its tombstone.
+    pub deleted_at: Option<Version>,
 }
 
 /// What the payload of a copy holds.

@@ -47,6 +47,7 @@ pub(crate) struct Pending {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Body {
     base: Option<Version>,
+    deleted_at: Option<Version>,
     patch: Patch,
     payload: Payload,
     probe_at: Moment,
@@ -107,10 +108,11 @@ enum VersionState {
 impl Replica {
     /// Writes a version to the disk and sends it on, both at once. Room has been reserved.
     pub(crate) fn begin(&mut self, step: &mut Step, stage: Stage, payload: Payload, writer: Option<Ticket>) {
-        let Stage { chunk, state, base, patch, .. } = stage;
+        let Stage { chunk, state, base, deleted_at, patch, .. } = stage;
         let commit_arrived = self.is_head() || self.per_version.early_commits.remove(&state.version);
         let body = Body {
             base,
+            deleted_at,
             patch,
             payload: payload.clone(),
             probe_at: step.now + probe_interval(patch, Duration::ZERO),
@@ -150,6 +152,7 @@ impl Replica {
         }
         let local = step.index.state(chunk);
         local.iter().for_each(|before| self.earlier_writers.record(chunk, before, &stage.state));
+        let own = local.as_ref().map(|state| state.version);
         let has_base = local.filter(|state| !state.deleted).map(|state| state.version) == stage.base;
         if self.per_version.join.is_some() {
             if self.is_being_copied(chunk)
@@ -159,6 +162,7 @@ impl Replica {
             }
         } else if !has_base || self.pending.contains_key(&chunk) || self.installing.contains(&chunk) {
             self.per_version.broken = true;
+            self.per_version.is_ahead |= !has_base && self.is_ahead_of_predecessors(own, &stage);
             return;
         }
         if step.index.reserve(chunk, stage.patch) {
@@ -169,6 +173,14 @@ impl Replica {
             // The write may have been committed before this joiner went live, so it cannot be undone.
             self.per_version.broken = true;
         }
+    }
+
+    /// Whether it is the earlier members that have lost a write, if they disagree with this one about a write's base. A drive
+    /// can lose a version but cannot invent one, so the newer is right. If they have none, they may have purged a tombstone
+    /// that this member has lost, and are believed only if there are two of them.
+    fn is_ahead_of_predecessors(&self, own: Option<Version>, stage: &Stage) -> bool {
+        let theirs = stage.base.or(stage.deleted_at);
+        own > theirs && (theirs.is_some() || self.predecessor() == self.chain.head())
     }
 
     pub(crate) fn on_commit(&mut self, step: &mut Step, chunk: ChunkId, version: Version) {
@@ -349,7 +361,8 @@ impl Replica {
         let Some(Pending { state, body: Some(body), .. }) = self.pending.get_mut(&chunk) else { return };
         body.resend_at = step.now + RESEND_AFTER;
         let settled_below = self.per_version.settled_below;
-        let stage = Stage { chunk, state: state.clone(), base: body.base, patch: body.patch, settled_below };
+        let Body { base, deleted_at, patch, .. } = *body;
+        let stage = Stage { chunk, state: state.clone(), base, patch, settled_below, deleted_at };
         let payload = body.payload.clone();
         step.actions.push(Action::Send { to, envelope: self.envelope(to, Message::Stage(stage)), payload });
     }

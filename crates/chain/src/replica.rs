@@ -78,6 +78,8 @@ pub(crate) struct PerVersion {
     pub blocked_by_heirs: bool,
     /// The replica cannot continue at this chain version. It serves nothing, and reports that to the manager.
     pub broken: bool,
+    /// It is broken because the members before it have lost a write, so those should leave and not this one.
+    pub is_ahead: bool,
 }
 
 /// The inputs of one step, and the actions that it has produced so far.
@@ -173,6 +175,7 @@ impl Replica {
         [
             per_version.blocked_by_heirs.then_some(Note::BlockedByHeirs),
             per_version.broken.then_some(Note::Broken),
+            per_version.is_ahead.then_some(Note::Ahead),
             (self.chain.is_paused()
                 && self.is_member()
                 && self.pending.is_empty()

@@ -15,7 +15,7 @@ use catena_types::{
 use crate::cache::{BlockInfo, Cache};
 use crate::disk::data::WriteMode;
 use crate::disk::directory::{
-    CHAINS_FILE, Directory, FORMAT_LEVEL_FILE, INDEX_FILE, LABEL_FILE, LOST_FILE, Label, LostList,
+    CHAINS_FILE, Directory, FORMAT_LEVEL_FILE, INDEX_FILE, LABEL_FILE, LOST_FILE, Label, LostList, Sidecar,
     VOLUMES_FILE,
 };
 use crate::disk::faults::FaultyDisk;
@@ -54,6 +54,9 @@ pub struct Options {
     pub preallocate: bool,
     /// Refuse to format a directory on the system disk, where it is most likely an empty mount point.
     pub avoid_system_disk: bool,
+    /// Open the drive even if its index fails verification. It serves the chunks whose records can be verified, and stops if
+    /// it needs another.
+    pub salvage: bool,
     /// Shared with the server's other drives. By default nothing is cached.
     pub cache: Cache,
 }
@@ -138,7 +141,7 @@ impl Drive {
             }
             None => directory.format(cluster, || Engine::format(&directory, sizes.log_pages))?,
         };
-        let known_pages = verify_index(&directory, id, options)?;
+        let known_pages = verify_index(&directory, options)?;
         let mut engine = Engine::recover(directory, options, sizes.index_cache_bytes, known_pages)?;
         engine.watermark = options.watermark_directory.as_ref().and_then(|directory| {
             let warn = |error: &std::io::Error| {
@@ -185,7 +188,14 @@ impl Drive {
 
     /// Durable on return. An error leaves the drive in use.
     pub fn record_volumes(&self, volumes: &VolumeLineages) -> std::io::Result<()> {
-        self.engine.directory.write_sidecar(VOLUMES_FILE, volumes)
+        self.engine.directory.write_sidecar(VOLUMES_FILE, &(volumes, self.commit_sequence()))
+    }
+
+    /// Whether the drive was opened without commits that it had when it recorded [`Self::volumes`]. Earlier releases neither
+    /// write nor read the sequence that shows this.
+    pub fn is_older_than_its_volumes(&self) -> bool {
+        let recorded = self.engine.directory.read_sidecar::<(VolumeLineages, u64)>(VOLUMES_FILE);
+        recorded.is_some_and(|(_, commit_sequence)| self.commit_sequence_at_open < commit_sequence)
     }
 
     /// What was last given to [`Self::record_positions`] for each volume, unless it has been damaged since.
@@ -236,9 +246,9 @@ impl Drive {
         self.engine.directory.write_sidecar(LABEL_FILE, label)
     }
 
-    /// What was last given to [`Self::record_lost_chunks`], unless it has been damaged since.
-    pub fn lost_chunks(&self) -> LostList {
-        self.engine.directory.read_sidecar(LOST_FILE).unwrap_or_default()
+    /// What was last given to [`Self::record_lost_chunks`].
+    pub fn lost_chunks(&self) -> Sidecar<LostList> {
+        self.engine.directory.sidecar(LOST_FILE)
     }
 
     /// Durable on return. An error leaves the drive in use.
@@ -301,6 +311,21 @@ impl Drive {
     /// Whether it stopped because its index is damaged, so that [`Self::reformat`] is needed.
     pub fn is_damaged(&self) -> bool {
         matches!(self.engine.health(), Err(Error::Damaged(_)))
+    }
+
+    /// Whether it was opened without some pages of its index. See [`Options::salvage`].
+    pub fn is_salvaged(&self) -> bool {
+        self.engine.index.known_pages.is_partial
+    }
+
+    /// Whether some of the chain's records may be in those pages, so that listing its chunks could stop the drive.
+    pub fn lacks_records_of(&self, chain: ChainId) -> bool {
+        self.damaged_chains().iter().any(|&(first, last)| (first..=last).contains(&chain))
+    }
+
+    /// The first and the last of each run of such chains.
+    pub fn damaged_chains(&self) -> &[(ChainId, ChainId)] {
+        &self.engine.index.known_pages.damaged_chains
     }
 
     /// How many reads the device has failed since the drive was opened.
@@ -717,20 +742,18 @@ impl Drive {
     }
 }
 
-/// A bad sector hides the pages beyond it from the check. The drive may hold the last copy of its other chunks, so it is
-/// opened all the same, unless the machine has restarted and so may have lost power.
-fn verify_index(directory: &Directory, id: TargetId, options: &Options) -> Result<Arc<KnownPages>> {
-    let known_pages = Arc::default();
+fn verify_index(directory: &Directory, options: &Options) -> Result<Arc<KnownPages>> {
     // The fuzzer changes records in place.
     // The gain was not measured. Any other build must verify the index, so only `scripts/fuzz` turns this on.
     // journal/fuzzing.md covers the build, but not this check.
     if cfg!(fuzzing) {
-        return Ok(known_pages);
+        return Ok(Arc::default());
     }
-    let was_open = options.watermark_directory.as_ref().is_some_and(|it| Watermark::exists(it, id));
-    match Index::verify(&directory.open(INDEX_FILE)?, &known_pages)? {
-        Err(error) if !was_open => Err(error),
-        _ => Ok(known_pages),
+    let file = directory.open(INDEX_FILE)?;
+    match Index::verify(&file) {
+        Err(_) if options.salvage => Index::salvage(&file),
+        Err(Error::Failed(cause)) if directory.read_errors() > 0 => Err(Error::Damaged(cause)),
+        outcome => outcome,
     }
 }
 

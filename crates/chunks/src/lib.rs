@@ -63,7 +63,7 @@ mod reservation;
 mod scrub;
 
 pub use cache::{Cache, CacheStatistics};
-pub use disk::directory::{FORMAT, Label, LostList};
+pub use disk::directory::{FORMAT, Label, LostList, Sidecar};
 pub use disk::faults::FAULT_FILE;
 pub use disk::throttle::THROTTLE_FILE;
 pub use drive::{Drive, Options};

@@ -66,7 +66,7 @@ pub struct Config {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=8))]
     pub copies: u8,
 
-    /// A chain with fewer copies than this serves reads, but blocks writes. Fixed when a chain is made
+    /// A chain with fewer copies than this serves reads, but blocks writes
     /// [default: 2, or 1 with --copies 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=8))]
     pub min_copies: Option<u8>,

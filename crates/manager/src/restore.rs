@@ -97,6 +97,12 @@ async fn collect_heartbeats(
             return Ok(std::mem::take(rebuild));
         }
         if last_arrival.elapsed() >= TIMEOUT {
+            let emptied = Vec::from_iter(&rebuild.servers_without_their_chains() - &skipped).join(",");
+            ensure!(
+                emptied.is_empty(),
+                "nothing was changed, since chains have moved from {emptied} to storage servers that were not heard. Start \
+                 every server, including those added since the backup. If those are gone for good, add --without {missing}"
+            );
             let drives = rebuild.missing_drives().into_iter().filter(|it| !skipped.contains(&it.server));
             let drives = Vec::from_iter(drives.map(|drive| drive.to_string())).join(", ");
             let lacking =

@@ -83,9 +83,28 @@ enum Content {
 enum Damage {
     /// The drive could not be opened. It is reformatted only if opening it fails again. The fields are what can
     /// still be read of it: see [`BayInfo`].
-    AtOpening { target: Option<TargetId>, newest: Option<Vec<NewestVersions>> },
+    AtOpening { target: Option<TargetId>, newest: Option<Vec<NewestVersions>>, is_unreadable: bool },
     /// This target found damage while it ran. It is reformatted even if it opens without error.
     Of(TargetId),
+}
+
+impl Damage {
+    fn target(&self) -> Option<TargetId> {
+        match *self {
+            Self::AtOpening { target, .. } => target,
+            Self::Of(target) => Some(target),
+        }
+    }
+}
+
+/// What to do with a drive that turns out to be damaged.
+enum Remedy {
+    /// Leave it closed, and tell the manager.
+    Report,
+    /// Serve what can be verified of it, because its chains cannot spare it.
+    Salvage,
+    /// The manager has allowed that for the drive which had this damage.
+    Reformat(Damage),
 }
 
 /// A drive that has been opened, with its label if it has one.
@@ -99,9 +118,7 @@ struct NotOpened {
 
 impl From<Error> for NotOpened {
     fn from(error: Error) -> Self {
-        let damage =
-            matches!(error, Error::Damaged(_)).then_some(Damage::AtOpening { target: None, newest: None });
-        Self { problem: error.to_string(), damage }
+        Self { problem: error.to_string(), damage: None }
     }
 }
 
@@ -128,11 +145,12 @@ impl Bay {
             Content::InUse { .. } => None,
             Content::Opening { damage, .. } | Content::Empty { damage, .. } => damage.clone(),
         };
-        let (damaged, newest) = match damage {
-            Some(Damage::AtOpening { target, newest }) => (target, newest),
-            _ => (None, None),
+        let (damaged, newest, is_unreadable) = match damage {
+            Some(Damage::AtOpening { target, newest, is_unreadable }) => (target, newest, is_unreadable),
+            _ => (None, None, false),
         };
-        BayInfo { number: self.number, directory, problem: self.problem().cloned(), damaged, newest }
+        let (number, problem) = (self.number, self.problem().cloned());
+        BayInfo { number, directory, problem, damaged, newest, is_unreadable }
     }
 
     fn leave_empty(&mut self, NotOpened { problem, damage }: NotOpened) {
@@ -231,7 +249,7 @@ impl Bays {
         for directory in directories.iter().cloned() {
             let (bays, sender) = (self.clone(), sender.clone());
             spawn_at_default_priority("open-drive", move || {
-                let opened = bays.open(&directory, None);
+                let opened = bays.open(&directory, Remedy::Report);
                 if let Err(mpsc::SendError((directory, late))) = sender.send((directory, opened)) {
                     bays.finish_opening(&directory, late.and_then(|opened| bays.check_ours(opened)));
                 }
@@ -249,25 +267,29 @@ impl Bays {
         opened.into_iter().for_each(|(directory, opened)| self.finish_opening(&directory, opened));
     }
 
-    fn open(&self, directory: &Path, damage: Option<Damage>) -> Opened {
-        let reformat = || Drive::reformat(directory, self.cluster, self.options.clone());
-        let drive = match (Drive::open(directory, self.cluster, self.options.clone()), damage) {
-            (Err(Error::Damaged(_)), Some(_)) => reformat()?,
-            (Err(error @ Error::Damaged(_)), None) => {
-                let target = Drive::identify(directory, self.cluster).ok().flatten();
-                return Err(NotOpened {
-                    problem: error.to_string(),
-                    damage: Some(Damage::AtOpening { target, newest: Drive::newest_versions(directory) }),
-                });
-            }
-            (Ok(drive), Some(Damage::Of(id))) if drive.id() == id => {
-                drop(drive);
-                reformat()?
-            }
-            (opened, _) => opened?,
-        };
-        let label = drive.label();
-        Ok((LoadedDrive::load(drive)?, label))
+    fn open(&self, directory: &Path, remedy: Remedy) -> Opened {
+        let salvage = matches!(remedy, Remedy::Salvage);
+        let options = || Options { salvage, ..self.options.clone() };
+        let identify = || Drive::identify(directory, self.cluster).ok().flatten();
+        let reformat = || Drive::reformat(directory, self.cluster, options()).and_then(LoadedDrive::load);
+        let loaded =
+            match (Drive::open(directory, self.cluster, options()).and_then(LoadedDrive::load), remedy) {
+                (Err(Error::Damaged(_)), Remedy::Reformat(damage)) if damage.target() == identify() => {
+                    reformat()?
+                }
+                (Err(error @ Error::Damaged(_)), _) => {
+                    let (target, newest) = (identify(), Drive::newest_versions(directory));
+                    let damage = Damage::AtOpening { target, newest, is_unreadable: salvage };
+                    return Err(NotOpened { problem: error.to_string(), damage: Some(damage) });
+                }
+                (Ok(loaded), Remedy::Reformat(Damage::Of(id))) if loaded.drive.id() == id => {
+                    drop(loaded);
+                    reformat()?
+                }
+                (opened, _) => opened?,
+            };
+        let label = loaded.drive.label();
+        Ok((loaded, label))
     }
 
     /// Refuses a drive that is labelled for another server: the manager would revoke this server's lease for reporting
@@ -282,10 +304,10 @@ impl Bays {
         }
     }
 
-    fn open_while_serving(&self, directory: &Path, damage: Option<Damage>) {
+    fn open_while_serving(&self, directory: &Path, remedy: Remedy) {
         self.finish_opening(
             directory,
-            self.open(directory, damage).and_then(|opened| self.check_ours(opened)),
+            self.open(directory, remedy).and_then(|opened| self.check_ours(opened)),
         );
     }
 
@@ -345,9 +367,8 @@ impl Bays {
     }
 
     /// Closes the targets that have failed, and starts to reopen the drives whose retry is due. A damaged drive is
-    /// reformatted, which destroys its data, only if `may_reformat` returns `Some(true)`. On `Some(false)`, one that failed to
-    /// open is tried again as it is, because chains may be waiting for it and the error may have passed.
-    pub fn reopen_failed(self: &Arc<Self>, may_reformat: impl FnOnce() -> Option<bool>) {
+    /// reformatted, which destroys its data, only if `may_reformat` says so. Otherwise it is salvaged.
+    pub fn reopen_failed(self: &Arc<Self>, may_reformat: impl Fn(TargetId) -> bool) {
         let mut state = self.state.write();
         let failed =
             Vec::from_iter(state.bays.iter_mut().filter_map(|bay| Some((bay.take_failed()?, bay.number))));
@@ -359,16 +380,16 @@ impl Bays {
             _ => None,
         }));
         drop(state);
-        let may_reformat = due.iter().any(|(_, damage)| damage.is_some()).then(may_reformat).flatten();
         for (directory, damage) in due {
-            let damage = match (damage, may_reformat) {
-                (damage, Some(true)) => damage,
-                (None, _) | (Some(Damage::AtOpening { .. }), Some(false)) => None,
-                _ => continue,
+            let remedy = match damage {
+                Some(damage) if may_reformat(damage.target().unwrap_or_default()) => Remedy::Reformat(damage),
+                Some(Damage::AtOpening { .. }) => Remedy::Salvage,
+                // Its report as a damaged drive comes first, and may let a chain resume without it.
+                Some(Damage::Of(_)) | None => Remedy::Report,
             };
             if self.begin_opening(&directory) {
                 let bays = self.clone();
-                spawn_at_default_priority("open-drive", move || bays.open_while_serving(&directory, damage));
+                spawn_at_default_priority("open-drive", move || bays.open_while_serving(&directory, remedy));
             }
         }
     }
@@ -382,7 +403,7 @@ impl Bays {
     pub fn add(&self, directory: &Path) -> Result<BayInfo, String> {
         let is_new = self.make_bay(directory)?;
         if is_new || self.begin_opening(directory) {
-            self.open_while_serving(directory, None);
+            self.open_while_serving(directory, Remedy::Report);
         }
         let mut state = self.state.write();
         let position = state.position(directory).ok_or("the drive was removed meanwhile")?;

@@ -134,6 +134,7 @@ pub struct Config {
 impl Config {
     fn drive_options(&self) -> catena_chunks::Options {
         catena_chunks::Options {
+            salvage: false,
             capacity_bytes: self.drive_gib.map(|gib| (gib * f64::from(1 << 30)) as u64),
             watermark_directory: Some(self.run_dir.clone()),
             inject_faults: self.inject_faults,

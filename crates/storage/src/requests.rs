@@ -315,8 +315,7 @@ impl Server {
         let _admitted = self.admit_reader(&handle.target, sender)?;
         loop {
             handle.may_serve(route.version)?;
-            let page = handle.target.drive.list(route.chain, after, limit.clamp(1, MAX_LISTED) as usize);
-            let page = handle.target.check(page).ok_or(Refusal::Unavailable)?;
+            let page = handle.list(after, limit.clamp(1, MAX_LISTED) as usize)?;
             after = page.last().map(|(chunk, _)| *chunk);
             let live: Vec<_> =
                 page.into_iter().filter(|(_, state)| !state.deleted).map(|(chunk, _)| chunk).collect();

@@ -99,17 +99,16 @@ impl Server {
     }
 
     /// Reopens drives that have failed. A drive whose index is damaged is reformatted as a new, empty target. That
-    /// destroys its data, so it happens only while no chain is unavailable or unproven.
+    /// destroys its data, so it happens only if the manager allows it.
     pub fn recover_drives(&self) -> ! {
         let manager = LeaderClient::<Manager>::new(&self.endpoint, &self.config.managers);
         let mut ask_at = Instant::now();
         loop {
-            let may_ask = Instant::now() >= ask_at;
-            if may_ask {
+            if Instant::now() >= ask_at {
                 ask_at = Instant::now() + ASK_INTERVAL;
                 self.reformat_damaged_drives(&manager);
             }
-            self.bays.reopen_failed(|| may_ask.then(|| every_chain_is_served(&manager)));
+            self.bays.reopen_failed(|target| may_reformat(&manager, target));
             self.raise_conditions();
             std::thread::sleep(RECOVERY_INTERVAL);
         }
@@ -133,19 +132,15 @@ impl Server {
         for (_, target) in
             self.targets().filter(|(_, it)| it.has_lost_index_sectors.load(Relaxed) && !it.has_failed())
         {
-            if matches!(ask(manager, &Request::AskToReformat(target.id)), Some(Response::Done)) {
+            if may_reformat(manager, target.id) {
                 target.drive.mark_damaged();
             }
         }
     }
 }
 
-fn ask(manager: &LeaderClient<Manager>, request: &Request) -> Option<Response> {
+fn may_reformat(manager: &LeaderClient<Manager>, target: TargetId) -> bool {
     let limit = Duration::from_secs(2);
-    manager.call_blocking(request, limit, Instant::now() + limit).ok()
-}
-
-fn every_chain_is_served(manager: &LeaderClient<Manager>) -> bool {
-    let status = ask(manager, &Request::Status);
-    matches!(status, Some(Response::Status(status)) if status.unavailable.is_empty() && status.unproven.is_empty())
+    let answer = manager.call_blocking(&Request::AskToReformat(target), limit, Instant::now() + limit);
+    matches!(answer, Ok(Response::Done))
 }

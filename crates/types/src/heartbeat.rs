@@ -114,6 +114,9 @@ pub struct BayInfo {
     pub damaged: Option<TargetId>,
     /// How far each chain had come on the damaged target, if that can still be read.
     pub newest: Option<Vec<NewestVersions>>,
+    /// Not even a part of the damaged target can be opened.
+    #[serde(default)]
+    pub is_unreadable: bool,
 }
 
 /// What a drive whose index is damaged can still tell of one chain.
@@ -129,7 +132,7 @@ pub struct NewestVersions {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TargetReport {
     pub id: TargetId,
-    /// The drive's number in its server. A new target under an old number replaces what was there.
+    /// The drive's number in its server. A newly formatted target under an old number replaces what was there.
     pub drive_number: u16,
     /// Rises when the same process opens the drive again. The manager treats that as a restart of this one drive.
     pub open_sequence: u32,
@@ -182,6 +185,15 @@ pub struct TargetReport {
     pub file_system: Option<FileSystem>,
     /// Sent until the first grant, and for a table rebuild.
     pub age: Option<crate::DriveAge>,
+    /// It still works, but its index has damage that may concern any chain.
+    #[serde(default)]
+    pub has_damaged_index: bool,
+    /// It has been salvaged, and may lack records of the chains from the first to the last of each pair.
+    #[serde(default)]
+    pub damaged_chains: Vec<(ChainId, ChainId)>,
+    /// The chains that it has begun to [read back](Grant::read_back). Each is in `lost_chains` until it has read intact.
+    #[serde(default)]
+    pub read_back: Vec<ChainId>,
 }
 
 /// The file system that holds a drive. A lab's drives share one.
@@ -368,6 +380,7 @@ pub enum Note {
     /// The joiner has finished its pass: a copying one may go live, and a live one may become the tail.
     CaughtUp,
     /// An unreconciled replica has finished its live pass, and has versions that the members lack. It should take over.
+    /// A member notes it beside `Broken` if the members before it have built a write on an older version than its own.
     Ahead,
     /// The only member must commit something to make progress, and asks that the chain's heirs be dropped. For a fence, it
     /// also asks that of the unreconciled replicas.
@@ -424,4 +437,7 @@ pub struct Grant {
     /// For each of the server's [`TargetReport::lost_chains`], the drives to ask about a damaged orphan.
     #[serde(default)]
     pub holders: Vec<crate::Holders>,
+    /// Copies whose chunks must all be read once, because another copy is to be destroyed.
+    #[serde(default)]
+    pub read_back: Vec<(TargetId, ChainId)>,
 }

@@ -54,6 +54,10 @@ pub enum Feature {
     Doubts,
     /// Meta stores which drives witness its log. An earlier release would record its positions on others.
     NamedWitnesses,
+    /// Every drive has a list of its lost chunks, even if that is empty, so a missing list is damage.
+    LostListsRequired,
+    /// The manager stores in which drive incarnation a former holder was a holder. An earlier release would misread that.
+    DatedFormerHolders,
 }
 
 impl Feature {
@@ -68,6 +72,7 @@ impl Feature {
             Self::OwnedDirtyTails => FormatLevel(4),
             Self::Doubts => FormatLevel(5),
             Self::NamedWitnesses => FormatLevel(5),
+            Self::LostListsRequired | Self::DatedFormerHolders => FormatLevel(6),
         }
     }
 }

@@ -94,7 +94,7 @@ pub enum Request {
     Era,
     /// Asks for a copy of the manager's store. Admins only. Answered by `Backup`.
     Backup,
-    /// Asks whether a drive whose index is damaged, but which still works, may discard its copies now. Answered by
+    /// Asks whether a damaged drive may be reformatted now. One that has lost its identity gives the default. Answered by
     /// `Done` or `NotYet`.
     AskToReformat(TargetId),
     /// Tells the server which managers the sender reaches. Answered by `CheckInAck`, by standbys too.
@@ -616,6 +616,8 @@ pub struct TargetStatus {
     pub counters: Counters,
     /// How much each counter grew in a recent second.
     pub rates: Counters,
+    /// It has been forgotten or replaced, and is not expected back. The previous release does not say.
+    pub is_given_up: Option<bool>,
 }
 
 /// Adds up the [`TargetStatus::rates`] of some drives.

@@ -153,7 +153,8 @@ fn forge_delete(victim: &Victim, role: Role, chunk: ChunkId, base: Version) {
     let [_, middle, tail] = victim.chain.members[..] else { panic!("the chain is not whole") };
     let version = Version { sequence: base.sequence + 1000, ..base };
     let state = ChunkState { version, deleted: true, ..ChunkState::default() };
-    let stage = Stage { chunk, state, base: Some(base), patch: Patch::EMPTY, settled_below: base };
+    let stage =
+        Stage { chunk, state, base: Some(base), patch: Patch::EMPTY, settled_below: base, deleted_at: None };
     let caller = Caller::<Neighbour>::new(&victim.cluster.endpoint(role).unwrap(), tail.address);
     caller.call_blocking(&(), TIMEOUT).unwrap();
     for message in [Message::Stage(stage), Message::Commit { chunk, version }] {

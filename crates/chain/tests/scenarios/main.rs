@@ -513,3 +513,28 @@ fn a_joiner_that_is_promoted_while_a_copy_lands_leaves_and_does_not_crash() {
     rig.run();
     assert_eq!(rig.notes(3), [Note::Broken]);
 }
+
+#[test]
+fn the_member_that_notices_a_lost_write_says_whether_it_has_that_write() {
+    for (loser, notes) in [(0, vec![Note::Broken, Note::Ahead]), (1, vec![Note::Broken])] {
+        for is_deletion in [false, true] {
+            let mut rig = chain_holding("old");
+            let old = rig.drives[loser].committed.clone();
+            match is_deletion {
+                true => rig.submit((1, 2), CHUNK, Operation::Delete, ""),
+                false => rig.put((1, 2), CHUNK, "new"),
+            };
+            rig.drives[loser].committed = old;
+            let write = rig.put((1, 3), CHUNK, "next");
+            assert_eq!((rig.answer(write), &rig.notes(1)), (None, &notes));
+        }
+    }
+}
+
+#[test]
+fn a_write_that_reaches_a_member_which_is_not_the_head_can_be_retried() {
+    let mut rig = Rig::new();
+    rig.chain.members.swap(0, 1);
+    let write = rig.put((1, 1), CHUNK, "new");
+    assert_eq!(rig.answer(write), Some(Refused(Refusal::Unavailable)));
+}

@@ -63,6 +63,15 @@ pub struct LostList {
     pub unlisted: BTreeMap<ChainId, Option<ChunkId>>,
 }
 
+/// What was found of one of the small files beside a drive's log and index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Sidecar<T> {
+    Intact(T),
+    Absent,
+    /// It is corrupt or unreadable, and may have held anything.
+    Damaged,
+}
+
 /// A drive's directory, locked against other processes for as long as this value exists.
 pub struct Directory {
     disk: Arc<dyn Disk>,
@@ -171,6 +180,7 @@ impl Directory {
             self.apply(name, Mutation::Remove)?;
         }
         fill()?;
+        self.reserve_lineage()?;
         identity.write(0, text.as_bytes())?;
         identity.sync()?;
         self.apply(FORMATTING_FILE, Mutation::Rename { to: &self.path.join(IDENTITY_FILE) })?;
@@ -203,6 +213,13 @@ impl Directory {
         Some(Lineage { lineage_id, revision })
     }
 
+    /// Gives the lineage's file its space, so that the first lineage can be recorded on a full file system.
+    fn reserve_lineage(&self) -> Result<()> {
+        let file = self.create(LINEAGE_FILE)?;
+        file.write(0, " ".repeat(lineage_text([0; 2]).len()).as_bytes())?;
+        Ok(file.sync()?)
+    }
+
     /// Overwrites the file in place. That is atomic, since the text has a fixed length, within one sector.
     pub fn record_lineage(&self, lineage: Lineage) -> io::Result<()> {
         let file =
@@ -231,11 +248,21 @@ impl Directory {
         Ok(file.sync()?)
     }
 
-    /// Reads one of the [`SIDECAR_FILES`]. The drive works without any of them, so a damaged one counts as absent.
+    /// Reads one of the [`SIDECAR_FILES`].
+    pub fn sidecar<T: DeserializeOwned>(&self, name: &str) -> Sidecar<T> {
+        let decode = |bytes: Vec<u8>| {
+            let (sum, body) = bytes.split_first_chunk()?;
+            (u32::from_le_bytes(*sum) == checksum(body)).then(|| postcard::from_bytes(body).ok())?
+        };
+        match fs::read(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Sidecar::Absent,
+            bytes => bytes.ok().and_then(decode).map_or(Sidecar::Damaged, Sidecar::Intact),
+        }
+    }
+
+    /// Like [`Self::sidecar`], for a file from whose absence nothing is concluded.
     pub fn read_sidecar<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        let bytes = fs::read(self.path.join(name)).ok()?;
-        let (sum, body) = bytes.split_first_chunk()?;
-        (u32::from_le_bytes(*sum) == checksum(body)).then(|| postcard::from_bytes(body).ok())?
+        if let Sidecar::Intact(value) = self.sidecar(name) { Some(value) } else { None }
     }
 
     /// Atomically and durably replaces one of the [`SIDECAR_FILES`].

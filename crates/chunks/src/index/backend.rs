@@ -8,7 +8,7 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use catena_types::checksum;
+use catena_types::{ChainId, checksum};
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
@@ -18,7 +18,7 @@ use crate::disk::preallocate::index_preallocation_bytes;
 use crate::disk::sector::{self, SECTOR_BYTES};
 use crate::disk::{DiskFile, unless_full};
 
-const PAGE_BYTES: u64 = 4096;
+pub const PAGE_BYTES: u64 = 4096;
 const PAGE_SECTORS: u64 = 9;
 const STORED_PAGE_BYTES: u64 = PAGE_SECTORS * SECTOR_BYTES as u64;
 /// What one sector holds of a page. The tree's header, which it overwrites in place, fits in one.
@@ -42,35 +42,48 @@ pub struct ChecksummedFile {
 /// The checksum of each page that has been written or read since the drive was opened, or else zero. Verifying the index
 /// reads every page that is in use. It takes a thousandth of the index's size at most.
 #[derive(Debug, Default)]
-pub struct KnownPages(Mutex<Vec<u32>>);
+pub struct KnownPages {
+    sums: Mutex<Vec<u32>>,
+    /// Some pages that are in use could not be verified, so a page that is not known must not be read.
+    pub is_partial: bool,
+    /// For each of those pages, the first and the last chain that may have records there.
+    pub damaged_chains: Vec<(ChainId, ChainId)>,
+}
 
 impl KnownPages {
+    pub fn refusing_others() -> Self {
+        Self { is_partial: true, ..Self::default() }
+    }
+
     /// Whether the sector must have contents, so that zeros there are damage. The first holds the tree's header.
     pub fn covers(&self, sector: u64) -> bool {
-        sector == 0 || self.0.lock().get((sector / PAGE_SECTORS) as usize).is_some_and(|&sum| sum != 0)
+        sector == 0 || self.sums.lock().get((sector / PAGE_SECTORS) as usize).is_some_and(|&sum| sum != 0)
     }
 
     /// The offset in the file beyond which no page is known.
     pub fn end(&self) -> u64 {
-        self.0.lock().len() as u64 * STORED_PAGE_BYTES
+        self.sums.lock().len() as u64 * STORED_PAGE_BYTES
     }
 
     fn set(&self, page: usize, sum: u32) {
-        let mut sums = self.0.lock();
+        let mut sums = self.sums.lock();
         if sums.len() <= page {
             sums.resize(page + 1, 0);
         }
         sums[page] = sum;
     }
 
-    fn record_written(&self, offset: u64, bytes: &[u8]) {
+    pub fn record(&self, offset: u64, bytes: &[u8]) {
         page_checksums(offset, bytes).for_each(|(page, sum)| self.set(page, sum));
     }
 
     fn check_is_current(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         for (page, sum) in page_checksums(offset, bytes) {
-            let known = self.0.lock().get(page).copied().unwrap_or(0);
-            if known == 0 {
+            let known = self.sums.lock().get(page).copied().unwrap_or(0);
+            if known == 0 && self.is_partial {
+                let message = format!("page {page} of the index could not be verified");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            } else if known == 0 {
                 self.set(page, sum);
             } else if known != sum {
                 let message = format!("the disk has lost a write to page {page} of the index");
@@ -151,7 +164,8 @@ pub fn resize(file: &DiskFile, length: u64) -> io::Result<()> {
 /// The number and checksum of each whole page in `bytes`, but for the header's page, which is written in part.
 fn page_checksums(offset: u64, bytes: &[u8]) -> impl Iterator<Item = (usize, u32)> {
     let pages = if offset > 0 && offset.is_multiple_of(PAGE_BYTES) { bytes } else { &[] };
-    ((offset / PAGE_BYTES) as usize..).zip(pages.chunks_exact(PAGE_BYTES as usize).map(checksum))
+    ((offset / PAGE_BYTES) as usize..)
+        .zip(pages.chunks_exact(PAGE_BYTES as usize).map(|page| checksum(page).max(1)))
 }
 
 fn sector_of(offset: u64) -> u64 {
@@ -171,7 +185,7 @@ impl StorageBackend for ChecksummedFile {
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        self.known.0.lock().truncate(length.div_ceil(PAGE_BYTES) as usize);
+        self.known.sums.lock().truncate(length.div_ceil(PAGE_BYTES) as usize);
         let length = length.div_ceil(PAGE_BYTES) * STORED_PAGE_BYTES;
         self.mutate(FileChange::Resize(length))?;
         self.length.store(length, Relaxed);
@@ -194,7 +208,7 @@ impl StorageBackend for ChecksummedFile {
         let mut sectors =
             Vec::with_capacity(bytes.len().div_ceil(PAGE_BYTES as usize) * STORED_PAGE_BYTES as usize);
         (first..).zip(shares).for_each(|(number, share)| sector::encode(number, share, &mut sectors));
-        self.known.record_written(offset, bytes);
+        self.known.record(offset, bytes);
         self.mutate(FileChange::Write(first, sectors))
     }
 }

@@ -7,21 +7,21 @@
 //!
 //! The tree often writes a page where an earlier version of the same page was. If the disk loses that write, valid
 //! sectors hold old records. So the index is [verified](Index::verify) before it is opened, and the backend checks the
-//! pages that are written afterwards.
+//! pages that are written afterwards. If that fails, [`salvage`] finds the pages that can still be used.
 
 mod backend;
 mod deferred;
 mod digests;
+mod salvage;
 
-use std::io::ErrorKind::UnexpectedEof;
 use std::ops::Bound;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use catena_types::{ChainId, ChunkId, ChunkState, InodeId, RangeDigest, Version};
 use redb::{
-    Database, DatabaseError, ReadTransaction, ReadableDatabase, ReadableTable, RepairSession, StorageError,
-    Table, TableDefinition, WriteTransaction,
+    Database, DatabaseError, ReadTransaction, ReadableDatabase, ReadableTable, RepairSession, Table,
+    TableDefinition, WriteTransaction,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -91,9 +91,8 @@ impl Index {
     }
 
     /// Reads every page of the tree, and compares it with the checksum in its parent. Returns [`Error::Damaged`] if one
-    /// differs or is missing. It stops at a sector that is unreadable or has more than one wrong bit, and returns that
-    /// error inside `Ok`.
-    pub fn verify(file: &DiskFile, known_pages: &Arc<KnownPages>) -> Result<std::result::Result<(), Error>> {
+    /// differs or is missing.
+    pub fn verify(file: &DiskFile) -> Result<Arc<KnownPages>> {
         Self::prepare(file)?;
         file.prefetch();
         // redb offers the check only as the first part of a repair, whose other parts would take twice as long again.
@@ -102,24 +101,26 @@ impl Index {
                 repair.abort();
             }
         };
-        let storage = ChecksummedFile::new(
-            DeferringFile::new(file.clone()).into(),
-            Arc::default(),
-            Arc::new(file.length()?.into()),
-            known_pages.clone(),
-        );
+        let known_pages = Arc::<KnownPages>::default();
         let outcome = Database::builder()
             .set_cache_size(0)
             .set_check_integrity_on_open(true)
             .set_repair_callback(stop_when_verified)
-            .create_with_backend(storage.correcting_bits());
+            .create_with_backend(Self::backend_for_checks(file, known_pages.clone())?);
         match outcome {
-            Ok(_) | Err(DatabaseError::RepairAborted) => Ok(Ok(())),
-            Err(DatabaseError::Storage(StorageError::Io(error))) if error.kind() != UnexpectedEof => {
-                Ok(Err(error.into()))
-            }
+            Ok(_) | Err(DatabaseError::RepairAborted) => Ok(known_pages),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Like [`Self::verify`], but goes on past the pages that fail. The index then refuses to read those, and all below them.
+    pub fn salvage(file: &DiskFile) -> Result<Arc<KnownPages>> {
+        Ok(salvage::intact_pages(&Self::backend_for_checks(file, Arc::default())?).into())
+    }
+
+    fn backend_for_checks(file: &DiskFile, known_pages: Arc<KnownPages>) -> Result<ChecksummedFile> {
+        let (length, file) = (Arc::new(file.length()?.into()), DeferringFile::new(file.clone()));
+        Ok(ChecksummedFile::new(file.into(), Arc::default(), length, known_pages).correcting_bits())
     }
 
     pub fn open(file: DiskFile, cache_bytes: usize, known_pages: Arc<KnownPages>) -> Result<Self> {

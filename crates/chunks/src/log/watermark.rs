@@ -34,12 +34,6 @@ impl Watermark {
         Self::open_in_boot(directory, target, commit_sequence, &fs::read(BOOT_ID)?, mark_drive)
     }
 
-    /// Whether the drive has been opened since the machine started.
-    pub fn exists(directory: &Path, target: TargetId) -> bool {
-        let files = fs::read(path_of(directory, target)).ok().zip(fs::read(BOOT_ID).ok());
-        files.is_some_and(|(saved, boot)| token_if_current(&saved, u64::MAX, &boot).is_some())
-    }
-
     fn open_in_boot(
         directory: &Path,
         target: TargetId,

@@ -144,3 +144,15 @@ pub(super) fn a_power_cut_on_a_full_file_system_loses_nothing() {
     }
     assert!(cuts_while_behind > 10);
 }
+
+/// Without it the drive could not show that the manager's store is an old copy.
+#[test]
+fn a_drive_records_its_first_lineage_on_a_full_file_system() {
+    let directory = scratch();
+    let drive = open_with_faults(directory.path()).unwrap();
+    assert_eq!(drive.lineage(), None);
+    inject(directory.path(), "full");
+    let lineage = catena_types::heartbeat::Lineage { lineage_id: 1, revision: 2 };
+    drive.record_lineage(lineage).unwrap();
+    assert_eq!(drive.lineage(), Some(lineage));
+}

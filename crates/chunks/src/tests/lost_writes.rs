@@ -260,19 +260,53 @@ fn a_corrupt_index_is_damage_also_to_a_call_that_meets_it_second() {
     assert!(matches!(found, Err(Error::Damaged(_))), "{found:?}");
 }
 
-/// The scrubber may yet repair a corrupt sector, but a sector of zeros may be one of many lost writes.
+/// Each page of a checkpoint is lost in turn, and lands on another page. That one may hide it from the tree's own check.
 #[test]
-fn verifying_the_index_tells_a_corrupt_sector_from_a_lost_one() {
+fn a_salvaged_index_gives_no_old_record_after_a_misdirected_write() {
+    let (directory, disk) = (scratch(), Arc::new(Recorder::default()));
+    let drive = drive_with_many_chunks(disk.clone(), directory.path());
+    let index = || fs::read(directory.path().join("index")).unwrap();
+    let before = index();
+    overwrite_and_checkpoint(&drive, 8);
+    let (after, image) = (index(), image_of(&disk.events.lock()));
+    let page = |number: usize| number * INDEX_PAGE_BYTES..(number + 1) * INDEX_PAGE_BYTES;
+    let pages = 1..before.len().min(after.len()) / INDEX_PAGE_BYTES;
+    let written = Vec::from_iter(pages.filter(|&it| after[page(it)].iter().any(|&byte| byte != 0)));
+    let mut served_despite_damage = 0;
+    for &lost in written.iter().filter(|&&it| before[page(it)] != after[page(it)]) {
+        for &hit in written.iter().filter(|&&it| it != lost) {
+            let (copy, mut harmed) = (scratch(), after.clone());
+            harmed[page(lost)].copy_from_slice(&before[page(lost)]);
+            harmed[page(hit)].copy_from_slice(&after[page(lost)]);
+            image.write_to(copy.path());
+            fs::write(copy.path().join("index"), harmed).unwrap();
+            let options = Options { salvage: true, ..Options::default() };
+            let Ok(salvaged) = Drive::open(copy.path(), CLUSTER, options) else { continue };
+            for number in [150, 100, 50, 0] {
+                let Ok(found) = salvaged.state(CHAIN, chunk(number)) else {
+                    assert!(salvaged.lacks_records_of(CHAIN));
+                    break;
+                };
+                assert_eq!(Ok(found), drive.state(CHAIN, chunk(number)), "page {lost} landed on {hit}");
+                served_despite_damage += usize::from(salvaged.is_salvaged());
+            }
+        }
+    }
+    assert!(served_despite_damage > 0);
+}
+
+#[test]
+fn verifying_the_index_reports_corrupt_sectors_and_zeroed_ones() {
     let directory = scratch();
     drop(drive_with_many_chunks(Arc::new(RealDisk), directory.path()));
     let file = Directory::lock(Arc::new(RealDisk), directory.path()).unwrap().open("index").unwrap();
-    assert_eq!(Index::verify(&file, &Arc::default()), Ok(Ok(())));
+    assert_eq!(Index::verify(&file).map(drop), Ok(()));
     let fill = |byte| {
         let pages = vec![byte; file.length().unwrap() as usize - INDEX_PAGE_BYTES];
         file.write(INDEX_PAGE_BYTES as u64, &pages).unwrap();
-        Index::verify(&file, &Arc::default())
+        Index::verify(&file)
     };
-    assert!(matches!(fill(1), Ok(Err(Error::Damaged(_)))));
+    assert!(matches!(fill(1), Err(Error::Damaged(_))));
     assert!(matches!(fill(0), Err(Error::Damaged(_))));
 }
 
@@ -287,7 +321,7 @@ fn one_flipped_bit_in_a_sector_does_not_stop_the_verification_of_the_index() {
     written.for_each(|page| page[1] ^= 1);
     fs::write(&path, index).unwrap();
     let file = Directory::lock(Arc::new(RealDisk), directory.path()).unwrap().open("index").unwrap();
-    assert_eq!(Index::verify(&file, &Arc::default()), Ok(Ok(())));
+    assert_eq!(Index::verify(&file).map(drop), Ok(()));
 }
 
 /// The page cache hides a lost page, so the drive goes on through more laps of the log and more checkpoints. The power

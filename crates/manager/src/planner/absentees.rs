@@ -50,7 +50,7 @@ impl Planner {
         for target in Vec::from_iter(unreconciled.chain(chain.former.iter().copied())) {
             let is_known = chain.members_and_joiner().any(|membership| membership.target == target)
                 || chain.has_absentee(target);
-            if !is_known && !self.fleet.is_given_up(&self.fleet.targets[&target]) {
+            if !is_known && !self.fleet.targets[&target].is_given_up() {
                 let was_holder = chain.is_unreconciled(target);
                 chain.absentees.push(Absentee { target, resumed_at, was_holder, stage: Away });
             }
@@ -86,12 +86,15 @@ impl Planner {
         resolution: Option<Resolution>,
     ) -> Option<AbsenteeStage> {
         let target = &self.fleet.targets[&absentee.target];
-        if chain.has_member(absentee.target) || self.fleet.is_given_up(target) {
+        if chain.has_member(absentee.target) || target.is_given_up() {
             return None;
         }
         match (absentee.stage, resolution) {
             (Away, _) if self.is_usable(absentee.target) => self.evaluate_return(chain, absentee),
-            (Diverged, Some(Resolution::Merge)) => Some(Merging),
+            (Diverged, Some(Resolution::Merge)) => {
+                self.resumptions.push(Resumption::MergeOrdered(absentee.target));
+                Some(Merging)
+            }
             (Diverged, Some(Resolution::Discard)) => None,
             (Away | Diverged, _) => Some(absentee.stage),
             _ if !self.awaits_reconciliation(chain, absentee.target) => Some(Away),
@@ -106,7 +109,8 @@ impl Planner {
         let Some(newest) = self.newest_on(target, chain.id) else { return Some(Away) };
         let committed = self.fleet.targets[&target].report.newest_committed.get(&chain.id);
         let is_proven = committed.is_some_and(|&committed| committed > resumed_at);
-        if !(is_proven || was_holder && newest > resumed_at) {
+        let is_newer = is_proven || was_holder && newest > resumed_at;
+        if !(is_newer || was_holder && self.may_have_overtaken_writes(chain, target)) {
             return None;
         }
         if is_proven && !std::mem::replace(&mut chain.has_lost_writes, true) {
@@ -119,11 +123,21 @@ impl Planner {
         if !self.has_written_since(chain, absentee) && self.could_merge(chain, target) {
             return Some(Pausing);
         }
-        if !is_proven {
+        if is_newer && !is_proven {
             chain.may_have_lost_writes = true;
             warn!(chain = %chain.id, %target, ?newest, "dropping a write that only this drive had staged");
         }
         is_proven.then_some(Diverged)
+    }
+
+    /// Whether an absentee whose newest version is no newer than the chain's may still have an earlier write that the members
+    /// lack. A drive that has gone back in time may also have writes that the chain dropped, and must not bring them back.
+    fn may_have_overtaken_writes(&self, chain: &ChainRecord, absentee: TargetId) -> bool {
+        let target = &self.fleet.targets[&absentee];
+        let staged = target.report.staged_versions.get(&chain.id).filter(|_| target.record.trusted_from == 0);
+        let mut missing = self.missing_copies(chain.id).flatten();
+        staged.is_some_and(|staged| self.members_lack_some_of(chain, staged))
+            || missing.any(|it| it.target == absentee && !self.fleet.is_old_copy(it))
     }
 
     /// A write may have been staged only on a replica that has left since, and that will bring it back.
@@ -180,7 +194,7 @@ impl Planner {
         let records = chains.iter().filter_map(|&id| self.table.get(id)).map(|entry| &entry.record);
         let left: Vec<_> =
             records.filter(|chain| chain.has_lost_writes || chain.may_have_lost_writes).collect();
-        for (chain, target) in left.iter().flat_map(|chain| diverged(chain).map(move |it| (chain, it))) {
+        for (chain, target) in left.iter().flat_map(|chain| chain.diverged().map(move |it| (chain, it))) {
             let obstacle = match resolution {
                 Resolution::Acknowledge => "holds writes that the chain lacks; merge or discard them",
                 Resolution::Merge if !self.could_merge(chain, target) => {
@@ -199,7 +213,7 @@ impl Planner {
     pub(super) fn rolled_back(&self) -> impl Iterator<Item = RolledBackChain> {
         self.table.records().filter(|chain| chain.has_lost_writes).map(|chain| RolledBackChain {
             chain: chain.id,
-            preserved_on: diverged(chain).map(|target| self.drive_of(target)).collect(),
+            preserved_on: chain.diverged().map(|target| self.drive_of(target)).collect(),
         })
     }
 
@@ -235,8 +249,4 @@ impl Planner {
         let server = self.fleet.host(target).record.name.clone();
         Drives { server, drive_number: Some(self.fleet.targets[&target].record.drive_number) }
     }
-}
-
-fn diverged(chain: &ChainRecord) -> impl Iterator<Item = TargetId> {
-    chain.absentees.iter().filter(|absentee| absentee.stage == Diverged).map(|absentee| absentee.target)
 }

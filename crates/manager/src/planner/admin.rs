@@ -36,31 +36,6 @@ impl Planner {
         outcome.unwrap_or_else(Response::Refused)
     }
 
-    /// Answers `Done` if a damaged drive that still works may discard its copies now. Drives do so one at a
-    /// time, so that several which find damage together do not each rely on the others' copies.
-    pub fn allow_reformat(&mut self, id: TargetId, now: Moment) -> Response {
-        self.advance(now);
-        let Some(target) = self.fleet.targets.get(&id) else { return Response::NotYet };
-        let can_spare = |chain: &ChainRecord| {
-            let others = chain
-                .members
-                .iter()
-                .filter(|membership| membership.target != id && self.fleet.is_serving(**membership));
-            let has_enough = chain.unreconciled.is_empty() && others.count() >= usize::from(chain.min_copies);
-            !chain.protects(id) && (!chain.may_resume_from(id) || has_enough)
-        };
-        let is_unnoticed =
-            |&(other, at): &(TargetId, Moment)| other != id && self.now - at < self.settings.lease * 5;
-        let mut chains = target.usage.chains.iter().filter_map(|&chain| self.table.get(chain));
-        if self.last_reformat.as_ref().is_some_and(is_unnoticed)
-            || !chains.all(|entry| can_spare(&entry.record))
-        {
-            return Response::NotYet;
-        }
-        self.last_reformat = Some((id, self.now));
-        Response::Done
-    }
-
     fn abandon(&mut self, chains: &[ChainId]) -> Result<Response, String> {
         for &id in chains {
             let chain = &self.table.get(id).ok_or_else(|| format!("there is no chain {id}"))?.record;
@@ -127,7 +102,16 @@ impl Planner {
     }
 
     fn check(&self, drives: &Drives, intent: Intent) -> Result<BTreeSet<TargetId>, String> {
-        let targets = self.resolve(drives)?;
+        let mut targets = self.resolve(drives)?;
+        // A number can stand for two drives: one that is missing, and the one that is in its bay.
+        for missing in targets.clone().iter().map(|id| &self.fleet.targets[id]) {
+            let Some(present) = self.fleet.replacement(missing) else { continue };
+            if intent == Intent::Forget && drives.drive_number.is_some() && !self.is_down(present) {
+                targets.remove(&present.record.id);
+            } else if intent != Intent::Forget && missing.is_given_up() {
+                targets.remove(&missing.record.id);
+            }
+        }
         match intent {
             Intent::Serve => {}
             Intent::Drain => self.check_room_without(drives, &targets)?,

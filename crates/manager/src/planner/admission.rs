@@ -176,17 +176,34 @@ impl Planner {
                     ..before.clone()
                 }));
             }
+            self.give_up_replaced(report, &heartbeat, batch);
         }
         batch.admitted.push((id, heartbeat));
+    }
+
+    /// A newly formatted drive replaces those that are missing from its bay. One that has served before proves nothing about
+    /// them: it may have changed places with one.
+    fn give_up_replaced(&self, report: &TargetReport, heartbeat: &Heartbeat, batch: &mut Batch) {
+        let is_new = !self.fleet.targets.contains_key(&report.id) && report.lineage.is_none();
+        let Some(server) = self.holder_of(&heartbeat.server).filter(|_| is_new) else { return };
+        for &id in server.targets.iter().filter(|&&id| !works_in(heartbeat, id)) {
+            let record = match batch.records.get(&Key::Target(id)) {
+                Some(Some(Record::Target(changed))) => changed,
+                _ => &self.fleet.targets[&id].record,
+            };
+            if (record.server, record.drive_number) == (server.record.id, report.drive_number) {
+                batch.put(Record::Target(TargetRecord { intent: Intent::Forget, ..record.clone() }));
+            }
+        }
     }
 
     /// The target that this same process had in the drive's bay before. It must no longer count as present.
     fn started_over_as(&self, report: &TargetReport, heartbeat: &Heartbeat) -> Option<&TargetRecord> {
         let mut records =
             self.holder_of(&heartbeat.server)?.targets.iter().map(|id| &self.fleet.targets[id].record);
-        let works = |id| heartbeat.targets.iter().any(|other| other.id == id && other.failure.is_none());
         records.find(|it| {
-            (it.drive_number, it.incarnation) == (report.drive_number, heartbeat.incarnation) && !works(it.id)
+            (it.drive_number, it.incarnation) == (report.drive_number, heartbeat.incarnation)
+                && !works_in(heartbeat, it.id)
         })
     }
 
@@ -253,6 +270,10 @@ impl Planner {
             }
         }
     }
+}
+
+fn works_in(heartbeat: &Heartbeat, target: TargetId) -> bool {
+    heartbeat.targets.iter().any(|report| report.id == target && report.failure.is_none())
 }
 
 fn check_shape(heartbeat: &Heartbeat) -> Result<(), String> {

@@ -129,6 +129,9 @@ pub(super) struct Report {
     pub refused_chains: Vec<ChainId>,
     pub has_lost_blocks: bool,
     pub lost_chains: Vec<ChainId>,
+    pub has_damaged_index: bool,
+    pub damaged_chains: Vec<(ChainId, ChainId)>,
+    pub read_back: Vec<ChainId>,
     pub warning: Option<String>,
     pub inventory: Option<BTreeMap<ChainId, ChainInventory>>,
     pub newest_committed: BTreeMap<ChainId, Version>,
@@ -151,6 +154,9 @@ impl Report {
         self.refused_chains.clone_from(&report.refused_chains);
         self.has_lost_blocks = report.has_lost_blocks;
         self.lost_chains.clone_from(&report.lost_chains);
+        self.has_damaged_index |= report.has_damaged_index;
+        self.damaged_chains.clone_from(&report.damaged_chains);
+        self.read_back.clone_from(&report.read_back);
         self.warning.clone_from(&report.warning);
         self.stalled_us = report.stalled_us;
         self.counters_at_measure.get_or_insert(report.counters);
@@ -167,12 +173,27 @@ impl Report {
         }
     }
 
+    /// Whether the drive has been salvaged, and would stop if it had to list the chain's chunks.
+    pub fn lacks_records_of(&self, chain: ChainId) -> bool {
+        self.damaged_chains.iter().any(|&(first, last)| (first..=last).contains(&chain))
+    }
+
+    /// Whether the drive's index has no known damage that may concern the chain.
+    pub fn is_sound_for(&self, chain: ChainId) -> bool {
+        !self.has_damaged_index && !self.lacks_records_of(chain)
+    }
+
     pub fn chain_inventory(&self, chain: ChainId) -> Option<ChainInventory> {
         self.inventory.as_ref()?.get(&chain).copied()
     }
 }
 
 impl Target {
+    /// Whether the target has been forgotten or replaced, so that no chain needs its copies.
+    pub fn is_given_up(&self) -> bool {
+        self.record.intent == Intent::Forget
+    }
+
     pub fn is_nearly_full(&self) -> bool {
         self.report.is_file_system_full
             || self.report.free_bytes < low_space_bytes(self.record.capacity_bytes)
@@ -290,7 +311,7 @@ impl Fleet {
         membership.drive_incarnation < self.targets[&membership.target].record.trusted_from
     }
 
-    /// The drive that has replaced a missing one in its bay.
+    /// The drive that is in a missing one's bay. The two may only have changed places.
     pub fn replacement(&self, target: &Target) -> Option<&Target> {
         if self.is_present(target) {
             return None;
@@ -301,15 +322,15 @@ impl Fleet {
             .find(|other| other.record.drive_number == target.record.drive_number)
     }
 
-    /// Whether the target has been forgotten or replaced, so that no chain needs its copies.
-    pub fn is_given_up(&self, target: &Target) -> bool {
-        target.record.intent == Intent::Forget || self.replacement(target).is_some()
-    }
-
     /// Whether the target has been given up, or is too damaged to open, so that it is not expected back. A damaged drive
     /// may open after all.
     pub fn is_retired(&self, target: &Target) -> bool {
-        self.is_given_up(target) || self.damaged_bay(target).is_some()
+        target.is_given_up() || self.damaged_bay(target).is_some()
+    }
+
+    /// Whether the target is so damaged that no part of it can be opened.
+    pub fn is_unreadable(&self, target: &Target) -> bool {
+        self.damaged_bay(target).is_some_and(|bay| bay.is_unreadable)
     }
 
     fn damaged_bay(&self, target: &Target) -> Option<&BayInfo> {
@@ -317,8 +338,14 @@ impl Fleet {
         bays.find(|bay| bay.damaged == Some(target.record.id)).filter(|_| !self.is_up(target))
     }
 
-    /// The chain's newest versions on a target that is too damaged to open, if its server can still read that.
+    /// The chain's newest versions on a target that is too damaged to open or to compare, if its server can still read that.
     pub fn newest_on_damaged(&self, target: &Target, chain: ChainId) -> Option<NewestVersions> {
+        if target.report.lacks_records_of(chain) {
+            let highest =
+                target.report.inventory.as_ref()?.get(&chain).map(|it| it.highest).unwrap_or_default();
+            let staged = target.report.staged_versions.get(&chain).cloned().unwrap_or_default();
+            return Some(NewestVersions { chain, highest, staged });
+        }
         let newest = self.damaged_bay(target)?.newest.as_ref()?;
         Some(newest.iter().find(|it| it.chain == chain).cloned().unwrap_or_default())
     }

@@ -150,8 +150,18 @@ impl Planner {
             && !self.is_full_and_replaceable(chain, target)
             && !self.fleet.servers[&server].is_stopping
             && !chain.protects(target.record.id)
+            && !self.would_stop_a_salvaged_drive(chain, target)
             && !self.is_barred(chain, target.record.id)
             && !chain.members.iter().any(is_partitioned)
+    }
+
+    /// A resync lists the chunks of the joiner and of the tail. A drive that stops for that takes its other chains with it,
+    /// which is only worthwhile if an heir then takes this one over.
+    fn would_stop_a_salvaged_drive(&self, chain: &ChainRecord, joiner: &Target) -> bool {
+        let tail = chain.members.last().map(|tail| &self.fleet.targets[&tail.target]);
+        joiner.report.lacks_records_of(chain.id)
+            || tail.is_some_and(|tail| tail.report.lacks_records_of(chain.id))
+                && !chain.has_heir(joiner.record.id)
     }
 
     pub(super) fn is_barred(&self, chain: &ChainRecord, target: TargetId) -> bool {

@@ -10,14 +10,14 @@
 
 use std::time::Duration;
 
-use catena_types::heartbeat::{Grant, GrantId, Heartbeat, Note, TargetReport};
+use catena_types::heartbeat::{Grant, GrantId, Heartbeat, Note};
 use catena_types::sabotage::Bug;
-use catena_types::{Chain, ChainId, Moment, TargetId};
+use catena_types::{Chain, ChainId, Moment};
 use catena_wire::manager::Response;
 
 use super::Planner;
 use super::fleet::Server;
-use super::record::{ChainRecord, Key, Membership, ServerId};
+use super::record::{ChainRecord, Membership, ServerId};
 
 /// The rates of two clocks differ by at most one part in this many.
 const DRIFT_DIVISOR: u32 = 20;
@@ -163,6 +163,7 @@ impl Planner {
             probes: server.probes.iter().map(|(&number, &(subject, _))| (number, subject)).collect(),
             format_level: self.upgrade.level,
             holders: self.holders_of_lost_chains(heartbeat),
+            read_back: self.copies_to_read_back(heartbeat),
             other_copies: self.other_copies(heartbeat),
             volumes: self.lineages.committed_volumes(),
             overfull_volumes: Vec::new(),
@@ -181,24 +182,6 @@ impl Planner {
             let records = server.chains.iter().map(|&chain| &self.table[chain].record);
             records.filter(|record| record.revision > known).map(ChainRecord::chain).collect()
         }
-    }
-
-    fn unneeded_copies(&self, report: &TargetReport) -> impl Iterator<Item = (TargetId, ChainId)> {
-        let is_unneeded = |chain: &ChainRecord| {
-            chain.abandoned
-                || chain.targets().all(|target| target != report.id)
-                    && chain.members.len() >= usize::from(self.settings.copies)
-                    && chain.members.iter().all(|&membership| self.fleet.is_serving(membership))
-                    && !self.watched.contains(&chain.id)
-                    && (!self.has_lost_blocks(chain) || Bug::LastGoodBlockDiscarded.is_on())
-                    && self.in_flight.as_ref().is_none_or(|batch| !batch.has(Key::Chain(chain.id)))
-        };
-        let held = report
-            .inventory
-            .iter()
-            .flatten()
-            .filter_map(|chain_inventory| self.table.get(chain_inventory.chain));
-        held.filter(move |entry| is_unneeded(&entry.record)).map(|entry| (report.id, entry.record.id))
     }
 
     /// Stops renewing a member's lease, and says whether the lease is over.

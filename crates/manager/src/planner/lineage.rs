@@ -11,11 +11,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use catena_types::heartbeat::{Heartbeat, Lineage, TargetReport, VolumeLineages};
-use catena_types::{ChainId, Era, Moment, TargetId, VolumeRevisions};
+use catena_types::{ChainId, ChainVersion, Era, Moment, TargetId, VolumeRevisions};
 use catena_wire::manager::Response;
 
-use super::record::{Key, Record};
+use super::record::{ChainRecord, Key, Record};
 use super::{Batch, Planner};
+
+/// Far more versions than a chain gets before its drives have recorded the first of them.
+const VERSIONS_SKIPPED_BY_A_TERM: u64 = 1024;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lineages {
@@ -101,6 +104,13 @@ impl Planner {
             batch.chain_count += leap;
             self.propose(chain, batch);
         }
+    }
+
+    /// The number of the chain's next version. The store may have lost its last versions before any drive recorded them, and
+    /// a client that knows one ignores every version up to it. So a term does not use the numbers that those may have had.
+    pub(super) fn version_after(&self, chain: &ChainRecord) -> ChainVersion {
+        let is_inherited = (1..=self.inherited_revision).contains(&chain.revision);
+        ChainVersion(chain.version.0 + 1 + if is_inherited { VERSIONS_SKIPPED_BY_A_TERM } else { 0 })
     }
 
     fn volume(&self, volume: u32) -> Option<Lineage> {

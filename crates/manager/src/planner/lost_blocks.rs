@@ -10,7 +10,7 @@ use catena_types::heartbeat::Heartbeat;
 use catena_types::{ChainId, Holder, Holders, Member, Standing, TargetId};
 
 use super::Planner;
-use super::record::{ChainRecord, Membership};
+use super::record::ChainRecord;
 
 impl Planner {
     pub(super) fn has_lost_blocks(&self, chain: &ChainRecord) -> bool {
@@ -57,8 +57,7 @@ impl Planner {
 
     fn standing(&self, chain: &ChainRecord, target: TargetId) -> Standing {
         let recorded = chain.heirs.iter().chain(&chain.unreconciled).copied().find(|it| it.target == target);
-        // A former holder's drive incarnation is not on record, so it is taken for an old copy if its drive ever was one.
-        let former = Membership { drive_incarnation: 0, ..self.fleet.membership(target) };
+        let former = self.former_membership(chain, target);
         let is_behind =
             |it| self.fleet.is_old_copy(it) || chain.has_absentee(target) || chain.may_have_lost_writes;
         match recorded.or(chain.has_former_holder(target).then_some(former)) {

@@ -37,7 +37,7 @@ enum Condition {
     Dead,
     /// Its server is up, but the drive has failed or is missing.
     Lost,
-    /// The replica reports that its copy does not match the chain's.
+    /// Its copy does not match the chain's.
     Broken,
     /// The drive is an old copy of the one that joined.
     OldCopy,
@@ -166,7 +166,7 @@ impl Planner {
             Condition::OldCopy
         } else if !self.fleet.is_present(target) || target.report.failure.is_some() {
             Condition::Lost
-        } else if self.fleet.has_noted(membership, chain, Note::Broken) {
+        } else if self.is_broken(chain, membership) {
             Condition::Broken
         } else if server.dead {
             Condition::Dead
@@ -176,6 +176,28 @@ impl Planner {
             Condition::Restarted
         } else {
             Condition::Intact
+        }
+    }
+
+    /// A member that disagrees with those before it is the one at fault, unless it has a version that they have lost.
+    fn is_broken(&self, chain: &ChainRecord, member: Membership) -> bool {
+        let is_ahead = |it: &Membership| self.fleet.has_noted(*it, chain, Note::Ahead);
+        self.fleet.has_noted(member, chain, Note::Broken) && !is_ahead(&member)
+            || chain.members.iter().skip_while(|it| **it != member).skip(1).any(is_ahead)
+    }
+
+    /// Gives the chain the configured minimum. While it is down or comparing its copies, it takes no writes anyway, and the
+    /// minimum under which it was written decides how many copies must agree.
+    pub(super) fn review_min_copies(&self, chain: &mut ChainRecord) {
+        if chain.min_copies != self.settings.min_copies
+            && !chain.is_suspect
+            && chain.unreconciled.is_empty()
+            && chain.members.iter().any(|&member| self.fleet.is_serving(member))
+        {
+            chain.min_copies = self.settings.min_copies;
+            if chain.has_enough_to_write() {
+                drop_heirs(chain);
+            }
         }
     }
 
@@ -289,8 +311,9 @@ impl Planner {
         let others = chain.heirs.iter().copied().chain(uncompared).map(|it| it.target).chain(evicted);
         let others = others.filter(|target| self.fleet.is_up(&self.fleet.targets[target]));
         restarted.map(|(membership, _)| membership.target).chain(others).min_by_key(|&target| {
-            let inventory = self.fleet.targets[&target].report.chain_inventory(chain.id);
-            (!self.is_proven(chain, target), Reverse(inventory.unwrap_or_default().highest))
+            let report = &self.fleet.targets[&target].report;
+            let newest = report.chain_inventory(chain.id).unwrap_or_default().highest;
+            (report.lacks_records_of(chain.id), !self.is_proven(chain, target), Reverse(newest))
         })
     }
 
@@ -312,6 +335,12 @@ impl Planner {
         if leases_out == 0 {
             let is_suspect = self.is_unproven_under(chain, successor);
             let is_joiner = chain.joiner.is_some_and(|(joiner, _)| joiner.target == successor);
+            let is_ahead =
+                chain.joiner.is_some_and(|(it, _)| is_joiner && self.fleet.has_noted(it, chain, Note::Ahead));
+            let outdated = self.outdated_by(chain, successor, is_ahead);
+            if is_ahead {
+                self.roll_back_if_others_are_old(chain);
+            }
             if is_joiner && !is_suspect && chain.has_absentee(successor) {
                 self.drop_heirs_after_merge(chain);
             }
@@ -339,9 +368,29 @@ impl Planner {
             chain.members = vec![self.fleet.membership(successor)];
             chain.joiner = None;
             record_departures(chain, &members, !Bug::RecentCopyTrusted.is_on());
+            for target in outdated {
+                chain.heirs.retain(|heir| heir.target != target);
+                chain.add_former_holder(target);
+            }
             chain.is_suspect = is_suspect;
         }
         leases_out > 0
+    }
+
+    /// The copies that may lack acknowledged writes which `successor` has. They cannot be its heirs: if it failed before they
+    /// had caught up, they would serve their old bytes as if they were current.
+    fn outdated_by(&self, chain: &ChainRecord, successor: TargetId, is_ahead: bool) -> Vec<TargetId> {
+        let names = |copies: &[Membership], target| copies.iter().any(|it| it.target == target);
+        let newer = Vec::from_iter(self.missing_copies(chain.id).filter(|copies| names(copies, successor)));
+        // An unproven chain's members serve nothing as heirs. One that is proven lacks only writes that were never acknowledged.
+        let may_lack_writes = !self.has_proven_successor(chain) || chain.has_absentee(successor);
+        let are_members_behind = is_ahead && !chain.is_suspect && may_lack_writes;
+        let is_outdated = |&target: &TargetId| {
+            are_members_behind && chain.has_member(target)
+                || newer.iter().any(|copies| !names(copies, target))
+        };
+        let copies = chain.holders().chain(chain.unreconciled.iter().copied()).map(|it| it.target);
+        copies.filter(|&target| target != successor).filter(is_outdated).collect()
     }
 
     /// A write that only an heir has staged was not built on the absentee's, and must not replace those once they have been

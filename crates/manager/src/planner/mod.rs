@@ -41,6 +41,7 @@
 //! | `placement` | Creates chains, and chooses the targets for new chains, spares and moves |
 //! | `progress` | Detects drives, links and paths that are up but slow or stalled |
 //! | `lost_blocks` | Keeps the other copies of a chain whose members lack a block, and tells the members of them |
+//! | `disposal` | Decides when a copy may be discarded, or a damaged drive reformatted |
 //! | `admin` | Checks and records operators' orders |
 //! | `trust` | Brings a chain back, on the operator's order, from copies that may not be current |
 //! | `departures` | Records until when each copy that has left its chain was current |
@@ -69,6 +70,7 @@ mod absentees;
 mod admin;
 mod admission;
 mod departures;
+mod disposal;
 mod fleet;
 mod joins;
 mod leases;
@@ -97,7 +99,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catena_types::heartbeat::Heartbeat;
-use catena_types::{Chain, ChainId, Moment, TargetId};
+use catena_types::{Chain, ChainId, Feature, Moment, TargetId};
 use catena_wire::manager::{Resolution, Response};
 
 use self::admission::Registration;
@@ -128,8 +130,7 @@ const SCAN_CHAINS: usize = 1024;
 pub struct Settings {
     /// The number of members in a fully replicated chain.
     pub copies: u8,
-    /// The number of members that a chain needs in order to take writes. It is fixed when the chain is
-    /// created.
+    /// The number of members that a chain needs in order to take writes.
     pub min_copies: u8,
     /// The first chains are created once this many servers are up. If `None`, they are created once servers
     /// stop arriving.
@@ -192,6 +193,8 @@ pub struct Planner {
     announcing: BTreeSet<ChainId>,
     /// The drive that was last allowed to give up its copies, and when.
     last_reformat: Option<(TargetId, Moment)>,
+    /// The chains whose members must read their chunks back, each with the damaged drive that waits for that.
+    read_backs: BTreeMap<ChainId, TargetId>,
     suspects: Suspects,
     overview: Overview,
     survey: space::Survey,
@@ -269,6 +272,7 @@ impl Planner {
             resumptions: Vec::new(),
             announcing: BTreeSet::new(),
             last_reformat: None,
+            read_backs: BTreeMap::new(),
             suspects: Suspects::default(),
             overview: Overview::default(),
             survey: Default::default(),
@@ -485,6 +489,7 @@ impl Planner {
         self.review_absentees(&mut next);
         self.review_joiner(&mut next, outcome, emptiest);
         self.review_reconciliation(&mut next);
+        self.review_min_copies(&mut next);
         next.prune_former_holders(next.members.iter().any(|&member| self.fleet.is_serving(member)));
         self.review_reorder(&mut next, outcome, emptiest.is_some());
 
@@ -505,6 +510,11 @@ impl Planner {
     fn propose(&mut self, mut next: ChainRecord, batch: &mut Batch) {
         assert!(next.members.len() <= 1 || next.heirs.is_empty(), "only a lone member has heirs: {next:?}");
         batch.chain_count += 1;
+        if let Some(before) = self.table.get(next.id)
+            && self.upgrade.level.allows(Feature::DatedFormerHolders)
+        {
+            next.date_former_holders(&before.record);
+        }
         self.record_leavers(&next, batch);
         next.version = self.record_rollbacks(&next, batch);
         next.revision = self.table.revision() + batch.chain_count;
@@ -517,6 +527,7 @@ impl Planner {
         self.fleet.measure_rates();
         self.upgrade.forget_silent_nodes(self.now);
         self.update_progress();
+        self.end_read_backs();
         self.record_commit_sequences(batch);
         self.drop_unused_records(batch);
     }

@@ -11,6 +11,7 @@
 //!   Any other drive is admitted as a restart.
 //! - A chain is not restored while the drives that have not reported could have taken it further. If the operator
 //!   gives those up, the chain is [rolled back](super::rollbacks).
+//! - A drive that knows nothing of a chain is no holder of it, whatever the chain's last known version says.
 //! - A joiner is never kept: nothing says how far it had come.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -124,7 +125,35 @@ impl TableRebuild {
         let members = self.chains.values().flat_map(Chain::write_path);
         let unknown = members.filter(|it| !known.contains(&it.address) && !reported.contains(&it.target));
         let without_drives = self.missing_drives().into_iter().map(|drive| drive.server);
+        let without_drives = without_drives.chain(self.servers_without_their_chains());
         named.chain(unknown.map(|member| member.address.to_string())).chain(without_drives).collect()
+    }
+
+    /// The servers that no longer have a chain which they last held, if it may have gone to servers that have not reported.
+    pub fn servers_without_their_chains(&self) -> BTreeSet<String> {
+        let left = BTreeSet::from_iter(self.moved_chains().into_values().flatten());
+        let servers =
+            self.heard.values().filter(|it| it.targets.iter().any(|report| left.contains(&report.id)));
+        servers.map(|heartbeat| heartbeat.server.clone()).collect()
+    }
+
+    /// The chains that must have a later version than any that is known, each with the members that show it: they have
+    /// neither a record of the chain nor a chunk of it. If enough others have, such a member has only lost its record.
+    fn moved_chains(&self) -> BTreeMap<ChainId, Vec<TargetId>> {
+        let known_to = |report: &TargetReport| {
+            let listed = report.chains.iter().flatten().map(|chain| chain.id);
+            (
+                report.id,
+                BTreeSet::from_iter(listed.chain(report.inventory.iter().flatten().map(|it| it.chain))),
+            )
+        };
+        let known = BTreeMap::from_iter(self.reports().filter(|it| it.lineage.is_some()).map(known_to));
+        let moved = self.chains.values().filter_map(|chain| {
+            let reported = chain.members.iter().map(|it| it.target).filter(|it| known.contains_key(it));
+            let (holding, left): (Vec<_>, Vec<_>) = reported.partition(|it| known[it].contains(&chain.id));
+            (!left.is_empty() && holding.len() < usize::from(chain.min_copies)).then_some((chain.id, left))
+        });
+        moved.collect()
     }
 
     /// The holders that have not reported although their server has, if a chain may have gone on without the drives
@@ -202,13 +231,18 @@ impl TableRebuild {
             );
         }
         let era = self.era.next()?;
-        let behind = BTreeSet::from_iter(self.missing_holders().into_iter().map(|(chain, ..)| chain));
+        let mut behind = BTreeSet::from_iter(self.missing_holders().into_iter().map(|(chain, ..)| chain));
+        for (id, left) in self.moved_chains() {
+            self.chains.entry(id).and_modify(|chain| chain.members.retain(|it| !left.contains(&it.target)));
+            behind.insert(id);
+        }
         self.targets.values_mut().for_each(|target| {
             (target.drive_incarnation, target.trusted_from, target.unproven_in) = (0, 0, 0)
         });
         let backup = self.targets.clone();
         self.heard.clone().values().for_each(|heartbeat| self.add_server(heartbeat, &backup));
         let mut chains = self.chain_records(era);
+        self.give_up_replaced(&chains, &backup);
         let rollbacks = self.rollback_records(&mut chains, &behind);
         let servers = self.servers.into_values().map(Record::Server);
         let targets = self.targets.into_values().map(Record::Target);
@@ -258,6 +292,20 @@ impl TableRebuild {
             record.intent =
                 before.map(|it| it.intent).filter(|&it| it == Intent::Drain).unwrap_or(Intent::Serve);
             self.targets.insert(report.id, record);
+        }
+    }
+
+    /// Gives up the missing drives that have been replaced since the backup: by a drive that has never served, or by one that
+    /// has taken over all their chains.
+    fn give_up_replaced(&mut self, chains: &[ChainRecord], backup: &BTreeMap<TargetId, TargetRecord>) {
+        let in_chains = BTreeSet::from_iter(chains.iter().flat_map(ChainRecord::targets));
+        let bay = |it: &TargetRecord| (it.server, it.drive_number);
+        let added = self.reports().filter(|report| !backup.contains_key(&report.id));
+        let added = BTreeMap::from_iter(added.map(|it| (bay(&self.targets[&it.id]), it.lineage.is_none())));
+        for missing in self.targets.values_mut().filter(|it| it.incarnation == ABSENT_INCARNATION) {
+            if added.get(&bay(missing)).is_some_and(|&is_new| is_new || !in_chains.contains(&missing.id)) {
+                missing.intent = Intent::Forget;
+            }
         }
     }
 

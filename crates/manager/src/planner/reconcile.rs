@@ -19,9 +19,9 @@
 //! A replica that has nothing newer counts as compared even if it has no room for what it lacks, so that a chain on full
 //! drives serves reads.
 
-use catena_types::TargetId;
 use catena_types::heartbeat::Note;
 use catena_types::sabotage::Bug;
+use catena_types::{StagedVersions, TargetId};
 
 use super::Planner;
 use super::record::{ChainRecord, Membership};
@@ -74,25 +74,38 @@ impl Planner {
     /// An unproven chain waits even for a damaged drive, unless that drive shows that it has nothing that the members
     /// lack. While a chain waits for it, the drive is not reformatted.
     pub(super) fn is_expected(&self, chain: &ChainRecord, target: TargetId) -> bool {
-        let is_unproven = chain.is_suspect && !self.fleet.is_given_up(&self.fleet.targets[&target]);
-        !self.fleet.is_retired(&self.fleet.targets[&target])
+        let drive = &self.fleet.targets[&target];
+        let is_unproven = chain.is_suspect && !drive.is_given_up();
+        !self.fleet.is_retired(drive) && !drive.report.lacks_records_of(chain.id)
             || is_unproven && self.is_damaged_drive_ahead(chain, target) != Some(false)
     }
 
     /// Whether the target, which is too damaged to open, has a version that no member has. `None` if that is unknown.
     pub(super) fn is_damaged_drive_ahead(&self, chain: &ChainRecord, target: TargetId) -> Option<bool> {
         let newest = self.fleet.newest_on_damaged(&self.fleet.targets[&target], chain.id)?;
+        Some(
+            newest.highest > self.newest_among_members(chain)?
+                || self.members_lack_some_of(chain, &newest.staged),
+        )
+    }
+
+    /// Whether one of these versions was overtaken on its way to the members, and reached none of them.
+    pub(super) fn members_lack_some_of(&self, chain: &ChainRecord, staged: &StagedVersions) -> bool {
         let staged_on =
             |it: &Membership| self.fleet.targets[&it.target].report.staged_versions.get(&chain.id);
         let members = Vec::from_iter(chain.members.iter().filter_map(staged_on));
         // Members that have staged nothing got all that they have from resyncs, in which no write is overtaken.
-        let was_overtaken = !members.is_empty() && newest.staged.has_more_than(&members);
-        Some(newest.highest > self.newest_among_members(chain)? || was_overtaken)
+        !members.is_empty() && staged.has_more_than(&members)
     }
 
     /// Call it when `joiner` has caught up and has nothing that the members lack, before it becomes a member.
     pub(super) fn count_comparison(&mut self, chain: &mut ChainRecord, joiner: TargetId) {
         chain.is_suspect &= !self.is_proven(chain, joiner);
+        self.roll_back_if_others_are_old(chain);
+    }
+
+    /// Call it before a joiner becomes a member or takes over, since its new membership hides that it is an old copy.
+    pub(super) fn roll_back_if_others_are_old(&mut self, chain: &mut ChainRecord) {
         // The other drives of this chain are known to have lost writes, and nothing shows that the member has not.
         let are_all_old = self.expected_replicas(chain).all(|replica| self.fleet.is_old_copy(replica));
         if chain.is_suspect && chain.members.len() == 1 && are_all_old {
@@ -112,9 +125,15 @@ impl Planner {
     pub(super) fn await_former_holders(&self, chain: &mut ChainRecord) {
         for target in Vec::from_iter(chain.former_holders()) {
             if !chain.has_member(target) && !chain.is_unreconciled(target) && !chain.has_absentee(target) {
-                // Its own drive incarnation is not on record, so it is taken for an old copy if its drive ever was one.
-                chain.unreconciled.push(Membership { drive_incarnation: 0, ..self.fleet.membership(target) });
+                chain.unreconciled.push(self.former_membership(chain, target));
             }
+        }
+    }
+
+    pub(super) fn former_membership(&self, chain: &ChainRecord, target: TargetId) -> Membership {
+        Membership {
+            drive_incarnation: chain.incarnation_of_former_holder(target),
+            ..self.fleet.membership(target)
         }
     }
 
@@ -122,6 +141,7 @@ impl Planner {
         let target = &self.fleet.targets[&replica];
         !self.is_down(target)
             && !self.is_stalled(target)
+            && !target.report.lacks_records_of(chain.id)
             && (!self.shares_domain(replica, &chain.members) || self.may_share_domain(chain, replica))
     }
 
@@ -153,7 +173,7 @@ impl Planner {
         let mut unreconciled = std::mem::take(&mut chain.unreconciled);
         unreconciled.retain(|&membership| {
             let is_gone = self.fleet.is_old_copy(membership) && !needs_old_copies
-                || self.fleet.is_given_up(&self.fleet.targets[&membership.target]);
+                || self.fleet.targets[&membership.target].is_given_up();
             let is_compared = chain.compared().any(|target| target == membership.target);
             !is_gone && !is_compared && !chain.has_member(membership.target)
         });

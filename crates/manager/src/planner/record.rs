@@ -156,6 +156,7 @@ impl TargetRecord {
 pub enum Intent {
     Serve,
     Drain,
+    /// Also for a target that a new drive has replaced.
     Forget,
 }
 
@@ -222,12 +223,13 @@ pub struct Absentee {
 }
 
 /// The `resumed_at` of an entry that stands for a former holder. The record has no other room for one, and an
-/// earlier release takes the entry for an absentee that has nothing newer.
+/// earlier release takes the entry for an absentee that has nothing newer. With `Feature::DatedFormerHolders`, the drive
+/// incarnation of the holder's membership is subtracted from the sequence.
 const NOT_RESUMED: Version = Version { chain: ChainVersion(u64::MAX), sequence: u64::MAX };
 
 impl Absentee {
     pub(super) fn is_former_holder(&self) -> bool {
-        self.resumed_at == NOT_RESUMED
+        self.resumed_at.chain == NOT_RESUMED.chain
     }
 }
 
@@ -320,6 +322,23 @@ impl ChainRecord {
         }
     }
 
+    /// Records the drive incarnations of those that have become former holders since `before`.
+    pub(super) fn date_former_holders(&mut self, before: &Self) {
+        let is_new = |it: &&mut Absentee| it.is_former_holder() && !before.has_former_holder(it.target);
+        for entry in self.absentees.iter_mut().filter(is_new) {
+            let copies = before.holders().chain(before.unreconciled.iter().copied());
+            let incarnations = copies.filter(|it| it.target == entry.target).map(|it| it.drive_incarnation);
+            entry.resumed_at.sequence -= u64::from(incarnations.min().unwrap_or(0));
+        }
+    }
+
+    /// The drive incarnation in which a former holder was a holder. If that is not on record it is zero, so the copy is taken
+    /// for an old one if its drive ever was one.
+    pub(super) fn incarnation_of_former_holder(&self, target: TargetId) -> u32 {
+        let entry = self.absentees.iter().find(|it| it.is_former_holder() && it.target == target);
+        entry.map_or(0, |it| (NOT_RESUMED.sequence - it.resumed_at.sequence) as u32)
+    }
+
     /// The former holders that are known to have nothing that the members lack, but had no room to become members.
     pub(super) fn compared(&self) -> impl Iterator<Item = TargetId> + '_ {
         self.absentees.iter().filter(|it| it.is_former_holder() && !it.was_holder).map(|it| it.target)
@@ -363,6 +382,11 @@ impl ChainRecord {
 
     pub(super) fn has_absentee(&self, target: TargetId) -> bool {
         self.absentees.iter().any(|it| it.target == target && !it.is_former_holder())
+    }
+
+    /// The absentees whose copies are kept until the operator decides.
+    pub(super) fn diverged(&self) -> impl Iterator<Item = TargetId> + '_ {
+        self.absentees.iter().filter(|it| it.stage == AbsenteeStage::Diverged).map(|it| it.target)
     }
 
     /// Whether a join would overwrite a copy that may hold lost writes.

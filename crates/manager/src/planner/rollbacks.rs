@@ -7,7 +7,8 @@
 //!
 //! A rollback is *undone* when the members that were missing have been merged into the chain: one that has provably lost
 //! nothing, or all of them if there are several. No chunk in doubt can have been patched meanwhile, so the newest version of
-//! each chunk is then the right one.
+//! each chunk is then the right one. The copies that have yet to get the merged data are no heirs, so only another rollback
+//! can bring the chain back from them.
 
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChainRollbacks, ChainVersion, Feature, Rollback, TargetId, VolumeRevisions};
@@ -35,7 +36,8 @@ struct Entry {
     current_until: VolumeRevisions,
     /// The copies that have what the chain may lack, and have not been merged.
     missing: Vec<Membership>,
-    /// One of them has been merged, but could not prove that it had lost nothing.
+    /// One of them has been merged, but could not prove that it had lost nothing. Or the operator has ordered a merge, and so
+    /// stands in for such a copy.
     has_merged_one: bool,
     is_undone: bool,
 }
@@ -56,6 +58,8 @@ pub(super) enum Resumption {
     Behind { current_until: VolumeRevisions, missing: Vec<Membership> },
     /// This absentee has committed writes that they lack.
     ContradictedBy(TargetId),
+    /// The operator has ordered this absentee's copy merged.
+    MergeOrdered(TargetId),
 }
 
 impl Rollbacks {
@@ -137,6 +141,13 @@ impl Planner {
         self.resumptions.push(Resumption::Behind { current_until, missing });
     }
 
+    /// For each of the chain's rollbacks that has not been undone, the copies that have what the chain may lack.
+    pub(super) fn missing_copies(&self, chain: ChainId) -> impl Iterator<Item = Vec<Membership>> {
+        let entries = self.rollbacks.get(&chain).into_iter().flat_map(|it| &it.entries);
+        let is_kept = move |it: &Membership| keeps_its_copy(&self.table[chain].record, it.target);
+        entries.filter(|it| !it.is_undone).map(move |it| it.missing.iter().copied().filter(is_kept).collect())
+    }
+
     /// Until when all these copies were current. The first is the one that the chain relies on. The others can bring back
     /// writes that the chain dropped after they left.
     pub(super) fn all_current_until(
@@ -178,11 +189,7 @@ impl Planner {
                 batch.put(Record::Rollbacks(next.id, rollbacks));
             }
         }
-        if is_rolled_back && !Bug::RollbackUnannounced.is_on() {
-            at
-        } else {
-            ChainVersion(next.version.0 + 1)
-        }
+        if is_rolled_back && !Bug::RollbackUnannounced.is_on() { at } else { self.version_after(next) }
     }
 
     fn add_resumption(&self, next: &ChainRecord, rollbacks: &mut Rollbacks, resumption: Resumption) {
@@ -192,6 +199,11 @@ impl Planner {
             Resumption::Behind { current_until, missing } => {
                 rollbacks.leave_unverified(current_until.clone(), false);
                 rollbacks.push(at, current_until, missing);
+            }
+            Resumption::MergeOrdered(absentee) => {
+                for entry in &mut rollbacks.entries {
+                    entry.has_merged_one |= entry.missing.iter().any(|it| it.target == absentee);
+                }
             }
             Resumption::ContradictedBy(absentee) => {
                 let current_until = match rollbacks.unverified.take() {
@@ -212,6 +224,7 @@ impl Planner {
                 || Bug::RollbackUndoneUnmerged.is_on() && !next.may_resume_from(it.target)
         };
         for entry in &mut rollbacks.entries {
+            entry.missing.retain(|it| keeps_its_copy(before, it.target));
             for merged in Vec::from_iter(entry.missing.extract_if(.., is_merged)) {
                 let Some(target) = self.fleet.targets.get(&merged.target) else { continue };
                 if !self.fleet.is_old_copy(merged) {
@@ -222,4 +235,12 @@ impl Planner {
             }
         }
     }
+}
+
+/// Whether the target's copy is as it left it. Otherwise it may have been discarded or overwritten, and comparing that drive
+/// after a later outage would bring nothing back.
+fn keeps_its_copy(chain: &ChainRecord, target: TargetId) -> bool {
+    let is_refilled = chain.members_and_joiner().any(|it| it.target == target);
+    chain.is_unreconciled(target)
+        || !is_refilled && (chain.may_resume_from(target) || chain.has_absentee(target))
 }

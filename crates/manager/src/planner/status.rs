@@ -252,6 +252,7 @@ impl Planner {
             free_bytes: target.report.free_bytes,
             counters: target.report.counters,
             rates: target.report.rates,
+            is_given_up: Some(target.is_given_up()),
         }
     }
 

@@ -75,11 +75,13 @@ pub fn witness(server: &ServerStatus, target: TargetId, drive_number: Option<u16
     Witness { target, address: server.address, name }
 }
 
-/// The status lists such a drive for as long as a chain names it.
+/// The status lists such a drive for as long as a chain names it. One that has only changed places is not given up.
 fn is_replaced(server: &ServerStatus, target: &TargetStatus) -> bool {
     let is_successor =
         |it: &TargetStatus| it.drive_number == target.drive_number && it.state == TargetState::Up;
-    target.state != TargetState::Up && server.targets.iter().any(is_successor)
+    target.is_given_up != Some(false)
+        && target.state != TargetState::Up
+        && server.targets.iter().any(is_successor)
 }
 
 fn fill((size, per_domain): (usize, usize), eligible: &[&Candidate]) -> Option<Vec<Witness>> {

@@ -1,5 +1,6 @@
 //! What is wrong with a drive that still works, for `catena status` and the alerts.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -9,6 +10,8 @@ use crate::target::Target;
 /// Damage is reported for this long after the last of it was found.
 const REPORTED_FOR: Duration = Duration::from_secs(3600);
 const FULL: &str = "its file system is full, so it takes no new data until space is freed there";
+const DAMAGED: &str =
+    "its index is damaged; it is reformatted once other drives are known to have all its data";
 const LOST: &str = "DATA IS LOST: no replica has a good copy of some blocks, see `catena fsck`";
 
 /// The damage that a drive has shown since it was opened.
@@ -30,7 +33,8 @@ impl Target {
             format!("{read_errors} reads failed with media errors, and {repaired} repairs were made")
         });
         let lost = self.lost_chunks.any().then(|| LOST.to_owned());
-        [full, damage, lost].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
+        let index = self.has_lost_index_sectors.load(Relaxed).then(|| DAMAGED.to_owned());
+        [full, damage, index, lost].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
     }
 
     pub fn has_recent_read_errors(&self) -> bool {

@@ -11,11 +11,18 @@ const PAGE_CHUNKS: usize = 1024;
 const PAGE_CHUNKS_WITH_DATA: usize = 8;
 
 impl ReplicaHandle {
+    /// A page of the chain's chunks, for a client. A salvaged drive refuses if that could stop it.
+    pub fn list(&self, after: Option<ChunkId>, limit: usize) -> Result<Vec<(ChunkId, ChunkState)>, Refusal> {
+        if self.target.drive.lacks_records_of(self.id) {
+            return Err(Refusal::Unavailable);
+        }
+        self.target.check(self.target.drive.list(self.id, after, limit)).ok_or(Refusal::Unavailable)
+    }
+
     /// A chunk that changes meanwhile may be left out.
     pub fn inspect(&self, after: Option<ChunkId>, reads_data: bool) -> Result<Inspection, Refusal> {
         let limit = if reads_data { PAGE_CHUNKS_WITH_DATA } else { PAGE_CHUNKS };
-        let page =
-            self.target.check(self.target.drive.list(self.id, after, limit)).ok_or(Refusal::Unavailable)?;
+        let page = self.list(after, limit)?;
         let mut copies = Vec::new();
         for (chunk, state @ ChunkState { version, length, .. }) in
             page.iter().filter(|(_, state)| !state.deleted)

@@ -23,21 +23,21 @@ pub struct LineageGuard {
 
 struct Seen {
     lineage: Option<Lineage>,
-    /// Includes chains that the drive has left, while it still has their data.
+    /// Includes chains that the drive has left, so that a table rebuild learns where they went.
     chains: BTreeMap<ChainId, Chain>,
     are_chains_recorded: bool,
     volumes: VolumeLineages,
     are_volumes_recorded: bool,
+    /// The drive has lost writes from before it recorded `volumes`, and has had no grant since.
+    is_older_than_volumes: bool,
     format_level: FormatLevel,
     recorded_format_level: FormatLevel,
 }
 
 impl LineageGuard {
     pub fn new(drive: &Drive) -> Self {
-        let (lineage, held) = (drive.lineage(), drive.inventory());
-        let is_relevant =
-            |chain: &Chain| involves(chain, drive.id()) || held.iter().any(|it| it.chain == chain.id);
-        let chains = drive.chains().into_iter().filter(is_relevant).map(|chain| (chain.id, chain)).collect();
+        let lineage = drive.lineage();
+        let chains = drive.chains().into_iter().map(|chain| (chain.id, chain)).collect();
         let format_level = drive.format_level();
         let latest = Seen {
             lineage,
@@ -45,6 +45,7 @@ impl LineageGuard {
             are_chains_recorded: true,
             volumes: drive.volumes(),
             are_volumes_recorded: true,
+            is_older_than_volumes: drive.is_older_than_its_volumes(),
             format_level,
             recorded_format_level: format_level,
         }
@@ -80,7 +81,8 @@ impl LineageGuard {
 
     pub fn age(&self) -> DriveAge {
         let latest = self.latest.lock();
-        DriveAge::of(self.target, &latest.volumes, latest.chains.values())
+        let volumes = if latest.is_older_than_volumes { &VolumeLineages::default() } else { &latest.volumes };
+        DriveAge::of(self.target, volumes, latest.chains.values())
     }
 
     /// Takes the lineage and the chains from a grant. A cluster that has no chains yet has nothing to lose, so it gets
@@ -90,6 +92,7 @@ impl LineageGuard {
         if grant.id.table > 0 {
             latest.lineage = Some(Lineage { lineage_id: grant.lineage_id, revision: grant.id.table });
             latest.format_level = latest.format_level.max(grant.format_level);
+            latest.are_volumes_recorded &= !std::mem::take(&mut latest.is_older_than_volumes);
             latest.are_volumes_recorded &= !latest.volumes.merge(&grant.volumes);
         }
         for chain in &grant.chains {

@@ -2,15 +2,16 @@
 //!
 //! The manager discards no copy of a chain that has such a chunk, so the list must never be too short: it is saved on
 //! the drive, and what does not fit in it is remembered by chain. A chunk leaves the list only once it reads intact.
+//! If the saved list is damaged, or the manager wants a chain read back, every chunk concerned is listed.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::{Duration, Instant};
 
-use catena_chunks::{Drive, Error, LostList};
+use catena_chunks::{Drive, Error, LostList, Sidecar};
 use catena_types::heartbeat::Grant;
-use catena_types::{Chain, ChainId, ChunkId, Holder, Holders, Member};
+use catena_types::{Chain, ChainId, ChunkId, Feature, Holder, Holders, Member, TargetId};
 use parking_lot::Mutex;
 
 use crate::target::Target;
@@ -29,7 +30,7 @@ pub struct LostChunks {
     /// Never held across I/O, because the heartbeat takes it.
     state: Mutex<State>,
     /// What the drive has. Held while that is replaced.
-    saved: Mutex<LostList>,
+    saved: Mutex<Sidecar<LostList>>,
 }
 
 #[derive(Default)]
@@ -39,6 +40,8 @@ struct State {
     confirmed: BTreeSet<Key>,
     other_copies: Vec<(ChainId, Member)>,
     holders: Vec<Holders>,
+    /// The chains that the last grant wants read back.
+    read_back: Vec<ChainId>,
     last_checked: Option<Key>,
     /// `None` if a check is due now.
     checked_at: Option<Instant>,
@@ -46,8 +49,19 @@ struct State {
 
 impl LostChunks {
     pub fn load(drive: &Drive) -> Self {
-        let list = drive.lost_chunks();
-        Self { state: State { list: list.clone(), ..State::default() }.into(), saved: list.into() }
+        let saved = drive.lost_chunks();
+        let list = match &saved {
+            Sidecar::Intact(list) => list.clone(),
+            Sidecar::Absent if !drive.format_level().allows(Feature::LostListsRequired) => {
+                LostList::default()
+            }
+            Sidecar::Absent | Sidecar::Damaged => {
+                tracing::warn!(target = %drive.id(), "the list of lost chunks is damaged, so every chunk will be read");
+                let unlisted = drive.inventory().iter().map(|held| (held.chain, None)).collect();
+                LostList { unlisted, ..LostList::default() }
+            }
+        };
+        Self { state: State { list, ..State::default() }.into(), saved: saved.into() }
     }
 
     /// `is_confirmed` says that no member has the block. It is durable after the next [`Self::save`].
@@ -64,9 +78,9 @@ impl LostChunks {
     pub fn save(&self, drive: &Drive) -> io::Result<()> {
         let mut saved = self.saved.lock();
         let list = self.state.lock().list.clone();
-        if list != *saved {
+        if !matches!(&*saved, Sidecar::Intact(saved) if *saved == list) {
             drive.record_lost_chunks(&list)?;
-            *saved = list;
+            *saved = Sidecar::Intact(list);
         }
         Ok(())
     }
@@ -96,9 +110,17 @@ impl LostChunks {
             .map(|it| it.drives.clone())
     }
 
-    /// Takes the copies from a grant. A new one is tried at once.
-    pub fn observe(&self, grant: &Grant) {
+    /// The chains whose chunks have all been listed, as the manager has ordered.
+    pub fn read_back(&self) -> Vec<ChainId> {
+        self.state.lock().read_back.clone()
+    }
+
+    /// Takes the copies and the orders for `target` from a grant. A new copy is tried at once.
+    pub fn observe(&self, target: TargetId, grant: &Grant) {
         let (mut state, copies) = (self.state.lock(), &grant.other_copies);
+        let ordered = Vec::from_iter(grant.read_back.iter().filter(|it| it.0 == target).map(|it| it.1));
+        let begun = std::mem::replace(&mut state.read_back, ordered.clone());
+        state.list.unlisted.extend(ordered.into_iter().filter(|it| !begun.contains(it)).map(|it| (it, None)));
         state.holders.clone_from(&grant.holders);
         if copies.iter().any(|copy| !state.other_copies.contains(copy)) {
             state.checked_at = None;
@@ -146,7 +168,8 @@ impl Target {
     /// As the list gains room, fills it with the chunks of the chains that overflowed it. A check then reads each.
     fn list_unlisted_chunks(&self) {
         let unlisted = self.lost_chunks.state.lock().list.unlisted.clone();
-        for (chain, after) in unlisted.into_iter().filter(|(chain, _)| self.is_settled_in(*chain)) {
+        let can_list = |chain| self.is_settled_in(chain) && !self.drive.lacks_records_of(chain);
+        for (chain, after) in unlisted.into_iter().filter(|&(chain, _)| can_list(chain)) {
             let room = MAX_LOST_CHUNKS.saturating_sub(self.lost_chunks.state.lock().list.chunks.len());
             let Some(page) = self.check(self.drive.list(chain, after, room)) else { return };
             let list = &mut self.lost_chunks.state.lock().list;
@@ -167,6 +190,10 @@ impl Target {
         joiner.is_none_or(|joiner| joiner.member.target != self.id)
     }
 
+    fn reads_intact(&self, chain: ChainId, chunk: ChunkId) -> bool {
+        self.check(self.drive.pin_committed(chain, chunk)).flatten().is_some_and(|it| it.scrub().is_ok())
+    }
+
     fn is_still_lost(&self, (chain, chunk): Key) -> bool {
         if !self.is_settled_in(chain) || self.has_damaged_orphan(chain, chunk) {
             return true;
@@ -175,8 +202,8 @@ impl Target {
             Some(Some(state)) if state.length > 0 => state,
             outcome => return outcome.is_none(),
         };
-        // The drive has no grant yet, or the chunk is changing, so the next check decides.
-        let Some(handle) = self.replica(chain) else { return true };
+        // Without a grant for the chain nothing can be repaired. If the chunk is changing, the next check decides.
+        let Some(handle) = self.replica(chain) else { return !self.reads_intact(chain, chunk) };
         let Some(pinned) = handle.pin(chunk, state.version) else { return true };
         if !matches!(pinned.scrub(), Err(Error::Corrupt)) {
             return false;

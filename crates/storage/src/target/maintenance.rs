@@ -104,6 +104,7 @@ fn scrub_drive(cursor: &mut ScrubCursor<'_>, from: ScrubPlace) {
         ScrubPlace::Chunks(chain, chunk) => (chain, Some(chunk)),
     };
     let mut replicas = cursor.target.replicas();
+    replicas.retain(|handle| !cursor.target.drive.lacks_records_of(handle.id));
     replicas.sort_by_key(|handle| handle.id);
     for handle in replicas.iter().filter(|handle| handle.id >= first_chain) {
         scrub_chain(cursor, handle, after.filter(|_| handle.id == first_chain));

@@ -140,6 +140,7 @@ impl Target {
             space: space.into(),
             lost_chunks,
             damaged_orphans: DamagedOrphans::new(damaged_orphans),
+            has_lost_index_sectors: drive.is_salvaged().into(),
             drive,
             open_sequence,
             was_granted: AtomicBool::new(false),
@@ -160,7 +161,6 @@ impl Target {
             background_lock: Mutex::default(),
             refused_chains: Mutex::default(),
             failure: OnceLock::new(),
-            has_lost_index_sectors: AtomicBool::new(false),
             is_damaged: AtomicBool::new(false),
         });
         let (for_inputs, for_maintenance) = (target.clone(), target.clone());
@@ -191,7 +191,7 @@ impl Target {
         // The manager does not wait to admit a drive that has failed.
         self.was_granted.fetch_or(!self.has_failed(), Relaxed);
         self.lineage_guard.observe(grant);
-        self.lost_chunks.observe(grant);
+        self.lost_chunks.observe(self.id, grant);
         for chain in &grant.chains {
             let handle =
                 if involves(chain, self.id) { self.replica_or_new(chain.id) } else { self.replica(chain.id) };
@@ -238,6 +238,9 @@ impl Target {
             newest_committed: if with_inventory { self.drive.newest_committed() } else { Vec::new() },
             hot_files,
             notes,
+            has_damaged_index: self.has_lost_index_sectors.load(Relaxed) && !self.drive.is_salvaged(),
+            damaged_chains: self.drive.damaged_chains().to_vec(),
+            read_back: self.lost_chunks.read_back(),
             lost_chains: self.lost_chunks.chains(),
             volume_bytes,
             staged_versions: if with_inventory { self.drive.staged_versions() } else { Vec::new() },

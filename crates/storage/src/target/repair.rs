@@ -11,7 +11,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use catena_chunks::{Error, PartialCopy, Pinned, Reservation};
-use catena_types::{BLOCK_BYTES, Buffer, Chain, CheckKind, ChunkId, Member, Payload, Refusal, Version};
+use catena_types::{
+    BLOCK_BYTES, Buffer, Chain, CheckKind, ChunkId, Holder, Member, Payload, Refusal, Standing, Version,
+};
 use catena_wire::storage::{Data, Read, Request, Response, Route};
 
 use crate::replica::ReplicaHandle;
@@ -25,6 +27,8 @@ pub struct RepairedChunk {
     pub copy: PartialCopy,
     /// False if a block is missing and some member could not be asked, because it is busy, down or has another version.
     pub is_final: bool,
+    /// A drive that was in the chain when that last took writes is expected back, and may have the missing blocks.
+    awaits_holder: bool,
 }
 
 impl RepairedChunk {
@@ -35,7 +39,8 @@ impl RepairedChunk {
     /// What to tell a client that needs one of the lost blocks.
     fn refusal(&self, chain: &Chain) -> Refusal {
         // An heir or an unreconciled replica may have the block, and will be asked once it is back.
-        let is_everywhere = self.is_final && chain.heirs.is_empty() && chain.unreconciled.is_empty();
+        let is_everywhere =
+            self.is_final && !self.awaits_holder && chain.heirs.is_empty() && chain.unreconciled.is_empty();
         if is_everywhere { Refusal::Corrupt } else { Refusal::Unavailable }
     }
 }
@@ -151,7 +156,7 @@ impl ReplicaHandle {
     pub fn repair(&self, chunk: ChunkId, pinned: &Pinned) -> RepairedChunk {
         let (chain, target) = (self.chain(), &self.target);
         let (mut reassembly, mut all_answered) = (Reassembly::from_own_copy(pinned), true);
-        let bad_blocks = reassembly.missing.len();
+        let (bad_blocks, awaits_holder) = (reassembly.missing.len(), self.awaits_holder(&chain));
         let holders = chain.members.iter().copied().chain(target.lost_chunks.other_copies(chain.id));
         for holder in holders.filter(|holder| holder.target != target.id) {
             let mut fetch = |wanted| self.fetch_missing(&chain, holder, chunk, wanted, &mut reassembly);
@@ -165,11 +170,13 @@ impl ReplicaHandle {
             }
         }
         let copy = reassembly.finish();
-        let repaired = RepairedChunk { is_final: all_answered || copy.lost_blocks.is_empty(), copy };
+        let repaired =
+            RepairedChunk { is_final: all_answered || copy.lost_blocks.is_empty(), awaits_holder, copy };
         if !repaired.is_whole() {
             tracing::error!(target = %target.id, chain = %chain.id, %chunk, "a copy is corrupt or unreadable, and no member has a good one now");
-            target.meter.unrepairable.fetch_add(all_answered.into(), Relaxed);
-            target.lost_chunks.record(chain.id, chunk, all_answered);
+            let is_lost = all_answered && !awaits_holder;
+            target.meter.unrepairable.fetch_add(is_lost.into(), Relaxed);
+            target.lost_chunks.record(chain.id, chunk, is_lost);
         }
         if repaired.is_whole() || repaired.copy.lost_blocks.len() < bad_blocks {
             match target.drive.repair_with_losses(pinned, &repaired.copy) {
@@ -182,6 +189,14 @@ impl ReplicaHandle {
             }
         }
         repaired
+    }
+
+    /// The manager names a chain's holders only once it has heard of a lost block. Until then there may be some.
+    fn awaits_holder(&self, chain: &Chain) -> bool {
+        let is_awaited = |holder: &Holder| !holder.is_up && holder.standing >= Standing::Current;
+        chain.members.len() == 1
+            && !chain.takes_writes()
+            && self.target.lost_chunks.holders(chain).is_none_or(|holders| holders.iter().any(is_awaited))
     }
 
     /// `wanted` is as for [`Request::ReadStored`].

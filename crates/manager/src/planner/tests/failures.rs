@@ -279,3 +279,12 @@ fn one_of_three_failure_domains_is_evicted_as_soon_as_one_server_would_be() {
     cluster.set(0..4, State::Killed);
     cluster.until(ms(2500), |cluster| cluster.all_take_writes());
 }
+
+#[test]
+fn a_member_that_has_a_write_which_the_head_has_lost_stays_and_the_head_leaves() {
+    let (mut cluster, id) = (Cluster::of(3), ChainId(0));
+    let members = cluster.members(id);
+    [Note::Broken, Note::Ahead].into_iter().for_each(|note| cluster.note(members[1], id, note));
+    cluster.until(seconds(3), |cluster| cluster.members(id) != members);
+    assert_eq!(cluster.members(id), members[1..]);
+}

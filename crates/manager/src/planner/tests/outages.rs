@@ -6,7 +6,7 @@ use catena_wire::manager::{Admin, Response, UnprovenChain};
 
 use super::cluster::{Cluster, State};
 use super::{ms, seconds};
-use crate::planner::Record;
+use crate::planner::{Record, Settings};
 
 const CHAIN: ChainId = ChainId(0);
 
@@ -233,6 +233,7 @@ fn restart_damaged(
         problem: Some("damaged".into()),
         damaged: Some(drive.id),
         newest: newest.clone(),
+        is_unreadable: false,
     };
     cluster.nodes[index].heartbeat.unusable = (0..).zip(&drives).map(bay).collect();
     cluster.restart(index);
@@ -598,4 +599,88 @@ fn the_operator_can_have_reads_served_without_a_full_holder_that_is_ahead() {
     assert_eq!(assert_waits(&mut cluster).waiting_for[0].server, format!("storage-{tail}"));
     trust(&mut cluster);
     cluster.until(seconds(2), |cluster| !cluster.chain(CHAIN).withholds_reads);
+}
+
+#[test]
+fn an_old_copy_that_is_ahead_does_not_hide_that_the_chain_may_have_lost_writes() {
+    let (mut cluster, [head, middle, tail]) = with_members(3);
+    cluster.run(seconds(3));
+    cluster.set(0..3, State::Killed);
+    reboot(&mut cluster, head);
+    for index in [middle, tail] {
+        lose_writes(&mut cluster, index);
+        cluster.nodes[index].is_ahead = true;
+    }
+    cluster.until(seconds(10), |cluster| [[middle], [tail]].iter().any(|it| cluster.members(CHAIN) == it));
+    cluster.nodes.iter_mut().for_each(|node| node.is_ahead = false);
+    cluster.until_replicated(seconds(60));
+    assert!(cluster.status().possibly_rolled_back.contains(&CHAIN));
+}
+
+/// The chain is trusted without its tail, which alone has a write that a later one had overtaken.
+fn trusted_without_an_overtaken_write() -> (Cluster, [usize; 3]) {
+    let (mut cluster, [head, middle, tail]) = two_return(3);
+    for (index, sequences) in [(head, &[7, 9][..]), (middle, &[7, 9]), (tail, &[7, 8, 9])] {
+        cluster.nodes[index].highest = version(9);
+        for drive in &mut cluster.nodes[index].heartbeat.targets {
+            drive.staged_versions = vec![(CHAIN, sequences.iter().copied().map(version).collect())];
+        }
+    }
+    assert_waits(&mut cluster);
+    trust(&mut cluster);
+    cluster.until(seconds(8), |cluster| cluster.all_take_writes());
+    (cluster, [head, middle, tail])
+}
+
+// Known issue: late-holder-is-compared-by-its-newest-version
+#[test]
+#[should_panic(expected = "its copy is overwritten")]
+fn a_late_holder_with_an_overtaken_write_is_kept_although_the_chain_has_been_written() {
+    let (mut cluster, [head, middle, tail]) = trusted_without_an_overtaken_write();
+    [head, middle].into_iter().for_each(|index| cluster.nodes[index].highest = version(10));
+    cluster.run(seconds(2));
+    reboot(&mut cluster, tail);
+    cluster.run(seconds(15));
+    assert!(!cluster.members(CHAIN).contains(&tail), "its copy is overwritten");
+}
+
+#[test]
+fn a_late_holder_with_a_write_that_was_overtaken_is_compared_before_it_is_overwritten() {
+    let (mut cluster, [.., tail]) = trusted_without_an_overtaken_write();
+    reboot(&mut cluster, tail);
+    cluster.until(seconds(8), |cluster| cluster.chain(CHAIN).joiner.is_some());
+    assert_eq!(cluster.chain(CHAIN).unreconciled.len(), 1, "it joins as an ordinary spare");
+}
+
+#[test]
+fn an_unproven_chain_waits_for_a_holder_whose_bay_another_holder_has_taken() {
+    let mut cluster = Cluster::with(3, 1, Settings::default());
+    cluster.set(0..3, State::Killed);
+    let moved = cluster.nodes[2].heartbeat.targets.remove(0);
+    cluster.move_drive(1, 0, 2);
+    [0, 2].into_iter().for_each(|index| reboot(&mut cluster, index));
+    assert_waits(&mut cluster);
+    assert_eq!(cluster.chain(CHAIN).unreconciled, [moved.id]);
+}
+
+#[test]
+fn a_former_holder_that_was_resynced_earlier_is_no_old_copy() {
+    let (mut cluster, [first, resynced, last]) = with_members(3);
+    let finalise = Admin::Finalise(catena_types::FormatLevel::NEWEST);
+    cluster.until(seconds(60), |cluster| cluster.planner.admin(&finalise, cluster.now) == Response::Done);
+    lose_writes(&mut cluster, resynced);
+    cluster.run(seconds(5));
+    cluster.until_replicated(seconds(120));
+    for server in [first, resynced] {
+        cluster.set([server], State::Killed);
+        cluster.run(seconds(8));
+    }
+    cluster.note(last, CHAIN, Note::BlockedByHeirs);
+    cluster.until(ms(200), |cluster| cluster.heirs(CHAIN).is_empty());
+    cluster.fail_over(true);
+    reboot(&mut cluster, last);
+    assert_waits(&mut cluster);
+    reboot(&mut cluster, resynced);
+    cluster.until(seconds(60), |cluster| cluster.takes_writes(CHAIN));
+    assert_eq!(cluster.chain(CHAIN).version.last_rollback(), None);
 }

@@ -342,3 +342,25 @@ fn a_move_within_a_server_never_leaves_a_chain_writing_to_that_server_alone() {
         cluster.until_replicated(seconds(60));
     }
 }
+
+#[test]
+fn a_stopped_drive_is_reformatted_beside_one_copy_only_once_that_has_been_read_back_intact() {
+    let mut cluster = Cluster::with(3, 1, Settings::default());
+    let id = cluster.nodes[1].heartbeat.targets[0].id;
+    let is_allowed = |cluster: &mut Cluster| {
+        cluster.run(seconds(8));
+        cluster.planner.allow_reformat(id, cluster.now) == Response::Done
+    };
+    cluster.set([0], State::Killed);
+    cluster.nodes[1].heartbeat.targets[0].failure = Some("damaged".into());
+    assert!(!is_allowed(&mut cluster) && !is_allowed(&mut cluster));
+    let Some(Response::Grant(grant)) = cluster.nodes[2].last_answer.clone() else {
+        panic!("it has no grant")
+    };
+    let survivor = &mut cluster.nodes[2].heartbeat.targets[0];
+    survivor.read_back = grant.read_back.iter().map(|&(_, chain)| chain).collect();
+    survivor.lost_chains = survivor.read_back[..1].to_vec();
+    assert!(!is_allowed(&mut cluster));
+    cluster.nodes[2].heartbeat.targets[0].lost_chains.clear();
+    assert!(is_allowed(&mut cluster));
+}
