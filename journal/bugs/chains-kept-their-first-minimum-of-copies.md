@@ -12,4 +12,4 @@
 
 **Cost.** After the minimum is raised, writes to a chain wait until it has that many copies. To avoid that, raise `copies` first and keep `min-copies` until the cluster is healthy.
 
-**Test.** `test_chains_obey_a_minimum_of_copies_that_was_raised_after_they_were_made` in `testing/regressions/test_changed_hardware.py`.
+**Test.** `test_chains_obey_a_minimum_of_copies_that_was_raised_after_they_were_made` in `testing/regressions/test_changed_hardware.py`. `test_chains_take_writes_after_the_number_of_copies_was_lowered_to_one` has the reverse, in which the chains stayed read-only.

@@ -99,3 +99,13 @@ def test_a_host_that_knows_chain_versions_which_the_manager_has_lost_can_read(la
     assert lab.becomes_healthy()
     found = attempt(read_file, there)
     expect(found == b"data", f"on a healthy cluster, a read gives {summary(found)}")
+
+
+def test_chains_take_writes_after_the_number_of_copies_was_lowered_to_one(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(0, "file"), b"old")
+    lab.do("down")
+    lab.do("up", "--flag=manager=--copies=1", check=False)
+    wait_until(lambda: len(lab.members("file")) == 1, "the chain has shrunk")
+    outcome = attempt(write_file, lab.path(0, "file"), b"new", 0)
+    expect(outcome is None, f"an overwrite gives {summary(outcome)}")
