@@ -173,10 +173,25 @@ def test_a_split_append_that_cannot_be_found_stores_what_it_counts(lab: Lab, is_
     expect_appended(lab, count, RECORD[:count] if is_outdated else RECORD)
 
 
-@pytest.mark.parametrize("mode", [os.O_APPEND, 0], ids=["append", "overwrite"])
+@pytest.mark.parametrize(
+    ("call", "mode"),
+    [
+        ("io_submit", os.O_APPEND),
+        ("io_submit", 0),
+        ("ring", os.O_APPEND),
+        pytest.param("ring", 0, marks=known_issue("killed-ring-worker-tears-a-chunk", sometimes=True)),
+    ],
+)
 def test_an_asynchronous_writer_that_is_killed_while_it_waits_for_its_buffer_leaves_nothing(
-    lab: Lab, mode: int
+    lab: Lab, call: str, mode: int
 ) -> None:
+    def write(buffer: mmap.mmap) -> int:
+        if call == "io_submit":
+            return AsyncIo(AsyncIo.WRITE, descriptor, buffer, 0).wait()
+        return Ring().call(Ring.WRITE, descriptor, address(buffer), len(buffer), options=Ring.BY_WORKER)
+
+    if call == "ring" and not Ring.is_allowed():
+        pytest.skip("io_uring is not allowed")
     lab.up(mounts=3)
     here, there, _ = lab.paths("file")
     write_file(here, THEIRS)
@@ -187,7 +202,7 @@ def test_an_asynchronous_writer_that_is_killed_while_it_waits_for_its_buffer_lea
         (2 * MIB, signal.SIGKILL),
     ]:
         buffer = buffer_with_late_tail(lab, resident_bytes + MIB)
-        writer = in_process(AsyncIo, AsyncIo.WRITE, descriptor, buffer, 0).settle()
+        writer = in_process(write, buffer).settle()
         writer.kill(number)
         writer.has_ended(2)
         lab.signal(signal.SIGCONT, "mount-2")
@@ -286,3 +301,20 @@ def test_a_long_append_through_a_reused_entry_that_the_quota_refuses_leaves_noth
     outcome = write_through_ring(lab, descriptor, b"r" * 40 * MIB, 0, os.RWF_APPEND, "entry", Ring.BY_WORKER)
     assert outcome == -errno.EDQUOT
     expect(not (found := read_file(lab.path(1, "log"))), f"the append left {summary(found)}")
+
+
+@known_issue("long-write-overwrites-a-later-append")
+def test_an_append_beside_a_long_write_that_extends_the_file_survives(lab: Lab) -> None:
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("log")
+    writer, appender = (
+        os.open(here, os.O_WRONLY | os.O_CREAT),
+        os.open(there, os.O_WRONLY | os.O_APPEND | os.O_SYNC),
+    )
+    # The write begins past the end, so the record survives in either order of the two calls.
+    writing = in_thread(os.pwrite, writer, buffer_with_late_tail(lab, 40 * MIB), MIB).settle(2)
+    appending = in_thread(os.write, appender, b"record")
+    appending.has_ended(5)
+    lab.signal(signal.SIGCONT, "mount-2")
+    assert (writing.result(), appending.result()) == (40 * MIB, 6)
+    expect(b"record" in read_file(there), "the synced record is gone")
