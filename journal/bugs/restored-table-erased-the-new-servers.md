@@ -8,7 +8,7 @@
 
 **Cause.** A drive that restarted forgot the chains that it had left, so the backup's version of each chain won. Its members counted as holders merely because they had reported.
 
-**Fix.** A drive remembers the last version of every chain that it has been in, so the command learns whom to wait for. If too few of a chain's last known members have a record or a chunk of it, the command refuses.
+**Fix.** A drive remembers the last version of every chain that it has been in, so the command learns whom to wait for. If too few of a chain's last known members have a record or a chunk of it, the command refuses. Only the backup's members count for that: a later one may not have saved its record yet, which refused one good restore in six.
 And no copy is discarded that has committed a later version than the members have.
 
 **Cost.** About 100 bytes on a drive for each chain that it has left.

@@ -40,6 +40,8 @@ pub struct TableRebuild {
     targets: BTreeMap<TargetId, TargetRecord>,
     /// The highest version of each.
     chains: BTreeMap<ChainId, Chain>,
+    /// The backup's members of each chain, with the revision of that chain.
+    backed_up_members: BTreeMap<(ChainId, TargetId), u64>,
     volumes: Vec<Record>,
     rollbacks: BTreeMap<ChainId, Rollbacks>,
     era: Era,
@@ -60,6 +62,8 @@ impl TableRebuild {
                 Record::Chain(chain) => {
                     rebuild.era = rebuild.era.max(Era::of_revision(chain.revision));
                     rebuild.learn(&chain.chain());
+                    let members = chain.members.iter().map(|it| ((chain.id, it.target), chain.revision));
+                    rebuild.backed_up_members.extend(members);
                     holders.extend(chain.members.into_iter().chain(chain.heirs));
                 }
                 Record::Volume(..) => rebuild.volumes.push(record),
@@ -148,9 +152,17 @@ impl TableRebuild {
             )
         };
         let known = BTreeMap::from_iter(self.reports().filter(|it| it.lineage.is_some()).map(known_to));
+        let revisions =
+            BTreeMap::from_iter(self.reports().filter_map(|it| Some((it.id, it.lineage?.revision))));
+        // A drive saves a chain a moment after it joins, so a new member may never have had the record.
+        let had_saved = |chain, target| {
+            self.backed_up_members.get(&(chain, target)).is_some_and(|&at| revisions[&target] >= at)
+        };
         let moved = self.chains.values().filter_map(|chain| {
             let reported = chain.members.iter().map(|it| it.target).filter(|it| known.contains_key(it));
-            let (holding, left): (Vec<_>, Vec<_>) = reported.partition(|it| known[it].contains(&chain.id));
+            let (holding, mut left): (Vec<_>, Vec<_>) =
+                reported.partition(|it| known[it].contains(&chain.id));
+            left.retain(|&target| had_saved(chain.id, target));
             (!left.is_empty() && holding.len() < usize::from(chain.min_copies)).then_some((chain.id, left))
         });
         moved.collect()
