@@ -79,7 +79,6 @@ def test_a_frozen_serving_process_leaves_no_old_page_behind_many_modified_ones(l
     expect(found != bytes(len(NEW)), "a load gives the old bytes after another host's synced write")
 
 
-@known_issue("load-inside-a-file-gives-sigbus", sometimes=True)
 @pytest.mark.parametrize("change", ["punch", "truncate"])
 def test_a_load_inside_a_file_succeeds_while_two_hosts_change_its_end(lab: Lab, change: str) -> None:
     floor = PAGE + PAGE // 2

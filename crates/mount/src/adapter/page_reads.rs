@@ -54,7 +54,7 @@ impl Adapter {
                 }
                 self.note_mapped(node);
                 let filled = read(ReadKind::PageCache)?;
-                Ok(fit.end(filled.length() as u64, may_be_fault)?.then_some(filled))
+                Ok(fit.end(&filled, may_be_fault)?.then_some(filled))
             })?;
             // Drops no longer go around this read, so one that begins after this check drops these pages too.
             if let Some(filled) = filled.filter(|_| lease.holds()) {

@@ -17,6 +17,7 @@ use crate::fuse::caller::{AnsweredCall, is_runnable};
 use crate::fuse::own_calls::remembered_size;
 use crate::kernel::lease_waits::may_be_one_folio;
 use crate::kernel::sizes::{Caller, RememberedSize, Step, Update};
+use crate::memory::ReadData;
 
 /// After this many attempts, a holder of the inode lock that has made no request is taken to be waiting for the read.
 const MAX_BLOCKED_ATTEMPTS: u32 = 25;
@@ -27,18 +28,21 @@ pub struct PageFit<'sizes> {
     node: u64,
     bytes: Range<u64>,
     blocked_attempts: u32,
+    /// The kernel is about to zero the pages from here on.
+    zeroed_from: Option<u64>,
     /// The last update that was in the way: its request, and its caller.
     watched: Option<(u64, AnsweredCall)>,
 }
 
 impl<'sizes> PageFit<'sizes> {
     pub fn new(sizes: &'sizes Arc<Sizes>, node: u64, bytes: Range<u64>) -> Self {
-        Self { sizes, node, bytes, blocked_attempts: 0, watched: None }
+        Self { sizes, node, bytes, blocked_attempts: 0, zeroed_from: None, watched: None }
     }
 
     /// Call under the lease, before reading from a file of `size` bytes. Returns false if the read must start again.
     pub fn reach(&mut self, size: u64) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
+        self.zeroed_from = None;
         sizes.files.change(node, |file| file.paged_size = size);
         // `getattr` may ask meta, and so wait for a recall that waits for this read.
         let fetched =
@@ -46,10 +50,12 @@ impl<'sizes> PageFit<'sizes> {
         if sizes.try_to_raise(node, fetched, false, BRIEF_WAIT)? == Step::Done {
             return Ok(true);
         }
-        // A truncate applies its size, and then waits for the pages.
+        // A truncate waits for the pages. One that extends the file may do so before it applies its size, to zero from the old.
         let is_answered = matches!(sizes.look(node, RememberedSize::update), Update::Answered { .. });
-        let remembered = remembered_size(node)?.min(sizes.look(node, RememberedSize::low));
-        if is_answered && remembered >= size.min(self.bytes.end) {
+        let answered = sizes.look(node, RememberedSize::low);
+        let remembered = remembered_size(node)?.min(answered);
+        if is_answered && answered >= size.min(self.bytes.end) {
+            self.zeroed_from = Some(remembered);
             return Ok(true);
         }
         let is_inside = self.bytes.start < remembered;
@@ -60,10 +66,16 @@ impl<'sizes> PageFit<'sizes> {
         self.try_again(|| is_inside && would_be_zeroed != Some(true))
     }
 
-    /// Call under the lease, once `length` bytes have been read. Returns false if the read must start again.
-    pub fn end(&mut self, length: u64, may_be_fault: impl FnOnce() -> bool) -> Result<bool> {
+    /// Call under the lease, once the bytes have been read. Returns false if the read must start again.
+    pub fn end(&mut self, filled: &ReadData, may_be_fault: impl FnOnce() -> bool) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
+        let length = filled.length() as u64;
         let end = self.bytes.start + length;
+        if let Some(from) = self.zeroed_from.filter(|&from| from < end)
+            && filled.joined()[from.saturating_sub(self.bytes.start) as usize..].iter().any(|&byte| byte != 0)
+        {
+            return self.try_again(|| false);
+        }
         let may_be_longer = |it: &RememberedSize| it.high() > end || it.update() != Update::None;
         if end == self.bytes.end || !sizes.look(node, may_be_longer) || remembered_size(node)? <= end {
             return Ok(true);
