@@ -8,9 +8,9 @@
 
 **Cause.** `has_pages` is never cleared (`mount/src/kernel/files/pages.rs`). So each copy gets `EOPNOTSUPP` (`mount/src/adapter/copy.rs`), and the kernel copies in small writes.
 
-**Fix.** The mount serves a copy of whole pages itself, and drops those pages first, as for a write.
+**Fix.** The mount serves the copy itself unless the target is open with `O_RDWR`, which a writable mapping needs. It drops the pages first, as for a write.
+An earlier fix served every copy of whole pages, and so could [discard a store](kernel-discards-a-store-after-a-copy-or-a-punch.md).
 
-**What remains.** A copy that begins or ends inside a page of such a target. After the answer the kernel discards the whole page (`truncate_inode_pages_range` in `__fuse_copy_file_range`).
-A store to the rest of that page would be lost, and the mount is not told when the last mapping ends.
+**What remains.** A target that has been mapped and is open with `O_RDWR`. The mount is not told when a mapping ends.
 
-**Test.** `test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped` in `testing/regressions/test_times_and_copies.py`. Its unaligned case is expected to fail.
+**Test.** `test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped` in `testing/regressions/test_times_and_copies.py`. Its case with `O_RDWR` is expected to fail.

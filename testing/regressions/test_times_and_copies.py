@@ -57,11 +57,13 @@ def test_the_times_of_a_shared_file_stand_still_while_nobody_writes_it(lab: Lab)
 
 
 @pytest.mark.parametrize(
-    "length", [CHUNK, pytest.param(CHUNK - 1, marks=known_issue("copy-into-a-once-mapped-file-tears-chunks"))]
+    "mode",
+    [os.O_WRONLY, pytest.param(os.O_RDWR, marks=known_issue("copy-into-a-once-mapped-file-tears-chunks"))],
 )
 def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped(
-    lab: Lab, length: int
+    lab: Lab, mode: int
 ) -> None:
+    length = CHUNK - 1
     lab.up()
     here, there = lab.paths("target")
     for name in "A", "B":
@@ -72,7 +74,7 @@ def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_m
     write_file(there, b"0" * CHUNK, 0)
 
     def copy_by_turns() -> None:
-        target = os.open(here, os.O_WRONLY)
+        target = os.open(here, mode)
         for name in "AB" * 10:
             assert os.copy_file_range(os.open(lab.path(0, name), os.O_RDONLY), target, length, 0, 0) == length
 

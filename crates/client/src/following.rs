@@ -147,6 +147,15 @@ impl Client {
         files
     }
 
+    /// Whether one handle both follows the file and can write it, as that of a writable mapping does. This visits all handles.
+    pub fn has_writable_follower(&self, inode: InodeId) -> bool {
+        self.core
+            .handles
+            .all()
+            .iter()
+            .any(|file| file.inode.id == inode && file.options.write && file.is_follower())
+    }
+
     /// Whether one of this client's handles was opened to append, or has appended.
     pub fn has_appender(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().appenders.is_any())

@@ -3,7 +3,6 @@
 use catena_client::{Handle, InodeId};
 use rustix::io::{Errno, Result};
 
-use super::sizes::is_inside_a_page;
 use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, InHeader, TransferIn, WriteOut};
@@ -31,7 +30,7 @@ impl Adapter {
         if target.0 == header.node && request.source_offset.abs_diff(request.target_offset) < request.length {
             return Err(Errno::INVAL);
         }
-        self.check_may_copy_into(target, request.target_offset, request.length)?;
+        self.check_may_copy_into(target)?;
         if header.uid != 0 {
             self.client.clear_set_id_bits(target).errno()?;
         }
@@ -75,7 +74,7 @@ impl Adapter {
                 break;
             }
         }
-        self.check_may_copy_into(target, request.target_offset, copied)?;
+        self.check_may_copy_into(target)?;
         if copied > 0 {
             let end = request.target_offset + copied;
             self.sizes.show_written(request.target_node, Shown::Write { request: header.unique, end });
@@ -114,12 +113,9 @@ impl Adapter {
 
     /// After a copy the kernel discards the whole pages that it touched, with any stores to the rest of them. This error
     /// has it copy with ordinary writes instead. Unlike `ENOSYS`, it is not remembered for the next copy.
-    fn check_may_copy_into(&self, target: InodeId, offset: u64, length: u64) -> Result<()> {
-        let has_partial_page = is_inside_a_page(offset) || is_inside_a_page(length);
-        if !has_partial_page || self.files.nodes_with_pages(target).is_empty() {
-            Ok(())
-        } else {
-            Err(Errno::OPNOTSUPP)
-        }
+    fn check_may_copy_into(&self, target: InodeId) -> Result<()> {
+        let may_have_stores =
+            !self.files.nodes_with_pages(target).is_empty() && self.client.has_writable_follower(target);
+        if may_have_stores { Err(Errno::OPNOTSUPP) } else { Ok(()) }
     }
 }

@@ -1,0 +1,14 @@
+# The kernel discards a store that is made just after a copy or a punch
+
+**Status:** open. **Kind:** lost data. **Area:** the kernel's cache.
+
+**How it showed.** On one host, a process stored to a page after the mount had answered another's `copy_file_range` or punch of that page, and before that caller had run again. The store was lost, although `msync` succeeded.
+
+**Found by.** Races of mappings against other calls, on a lab.
+
+**Cause.** When the caller runs, the kernel discards the copy's whole pages (`truncate_inode_pages_range`), or zeroes the punched range (`truncate_pagecache_range`). The mount lets the page be read before that.
+
+**Fix.** None has been built. Holding the page read back does not help, because the caller then waits for that page, and the faulting thread gets it first. Failing the read gives `SIGBUS`.
+The mount could keep such a page, as it does for reads into mappings, and fail the next sync.
+
+**Test.** `test_a_store_just_after_a_copy_or_a_punch_is_kept` in `testing/regressions/test_calls_beside_mappings.py` is expected to fail, though not in every run.

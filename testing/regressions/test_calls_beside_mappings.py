@@ -1,0 +1,67 @@
+"""What the kernel does to a file's pages after a copy or a punch loses no other call's bytes."""
+
+import os
+
+import pytest
+from harness import (
+    MIB,
+    PAGE,
+    Lab,
+    Mapping,
+    expect,
+    in_process,
+    in_thread,
+    known_issue,
+    libc,
+    read_file,
+    wait_until,
+    write_file,
+)
+
+
+@pytest.mark.parametrize(
+    "mode", [os.O_RDONLY, pytest.param(os.O_RDWR, marks=known_issue("copy-was-made-twice", sometimes=True))]
+)
+def test_a_copy_is_made_once_although_its_target_gets_a_page(lab: Lab, mode: int) -> None:
+    lab.up()
+    (here, there), length = lab.paths("target"), 64 * MIB
+    write_file(lab.path(0, "source"), b"c" * length)
+    write_file(here, b".", length + PAGE)
+    mapping, theirs = Mapping(os.open(here, mode), PAGE, length, writable=False), os.open(there, os.O_RDWR)
+    source, target = os.open(lab.path(0, "source"), os.O_RDONLY), os.open(here, os.O_WRONLY)
+    copy = in_thread(os.copy_file_range, source, target, length)
+    wait_until(lambda: os.pread(theirs, 1, 0) == b"c", "the copy has begun")
+    os.pwrite(theirs, b"later", 0)
+    mapping.load(0, 1)
+    assert copy.result(200) == length
+    expect(read_file(there, 0, 5) == b"later", "the copy has replaced a later write")
+
+
+@known_issue("kernel-discards-a-store-after-a-copy-or-a-punch", sometimes=True)
+@pytest.mark.parametrize("call", ["copy", "punch"])
+def test_a_store_just_after_a_copy_or_a_punch_is_kept(lab: Lab, call: str) -> None:
+    def spin() -> None:
+        os.sched_setaffinity(0, busy_core)
+        while True:
+            pass
+
+    def zero_and_wake_late(file: int) -> None:
+        os.sched_setaffinity(0, busy_core)
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        os.copy_file_range(zeros, file, 100, 0, 0) if call == "copy" else libc.fallocate(file, 3, 0, 100)
+
+    lab.up()
+    write_file(lab.path(0, "zeros"), bytes(100))
+    zeros, busy_core = os.open(lab.path(0, "zeros"), os.O_RDONLY), {max(os.sched_getaffinity(0))}
+    in_process(spin), in_process(spin)
+    for turn in range(20):
+        here, there = lab.paths(f"file-{turn}")
+        write_file(here, b"." * PAGE)
+        mapping = Mapping(file := os.open(here, os.O_RDWR), PAGE)
+        zeroing = in_thread(zero_and_wake_late, file)
+        while os.pread(file, 1, 0) != b"\0" and not zeroing.has_ended():
+            pass
+        mapping.store(0, b"stored")
+        zeroing.result()
+        mapping.sync()
+        expect(read_file(there, 0, 6) == b"stored", "msync has succeeded, and the store is lost")
