@@ -1,13 +1,19 @@
-"""What the kernel does to a file's pages after a copy or a punch loses no other call's bytes."""
+"""Races between calls after which the kernel changes pages or attributes by itself."""
 
+import contextlib
 import os
+import random
+import time
+from collections.abc import Callable
 
 import pytest
 from harness import (
     MIB,
     PAGE,
+    AsyncIo,
     Lab,
     Mapping,
+    eventually,
     expect,
     in_process,
     in_thread,
@@ -65,3 +71,43 @@ def test_a_store_just_after_a_copy_or_a_punch_is_kept(lab: Lab, call: str) -> No
         zeroing.result()
         mapping.sync()
         expect(read_file(there, 0, 6) == b"stored", "msync has succeeded, and the store is lost")
+
+
+def keep_calling(call: Callable[[], object], seconds: float) -> None:
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        with contextlib.suppress(InterruptedError):
+            call()
+
+
+@known_issue("asynchronous-write-truncate-and-fault-deadlock", sometimes=True)
+def test_an_asynchronous_write_a_truncate_and_a_fault_do_not_hang(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"." * 2000)
+    ours, theirs = os.open(here, os.O_RDWR | os.O_DIRECT), os.open(there, os.O_WRONLY)
+    mapping = Mapping(ours, PAGE, writable=False)
+    calls: list[Callable[[], object]] = [
+        lambda: os.ftruncate(ours, random.randrange(1000, 3000)),
+        lambda: mapping.load(0, 1),
+        lambda: os.pwrite(theirs, b"theirs", 500),
+        *[lambda: AsyncIo.write(ours, b"ours", 100).wait()] * 8,
+    ]
+    callers = [in_process(keep_calling, call, 8) for call in calls]
+    expect(eventually(lambda: all(caller.has_ended() for caller in callers), 38), "the calls hang")
+    assert [caller.result() for caller in callers] == [None] * len(calls)
+
+
+@known_issue("link-of-a-growing-file-gives-enoent", sometimes=True)
+def test_a_file_can_be_linked_beside_appends_and_stats(lab: Lab) -> None:
+    def keep_appending() -> None:
+        log = os.open(path, os.O_RDWR | os.O_APPEND)
+        keep_calling(lambda: (os.fstat(log), os.write(log, b"record")), 8)
+
+    lab.up(mounts=1)
+    write_file(path := lab.path(0, "log"), b"")
+    for _ in range(3):
+        in_process(keep_appending)
+    link = lab.path(0, "link")
+    outcome = in_thread(keep_calling, lambda: (os.link(path, link), os.unlink(link)), 8).outcome(60)
+    expect(outcome is None, f"link gives {outcome!r}")
