@@ -107,7 +107,7 @@ def test_an_append_behind_a_killed_call_does_not_exceed_the_size_limit(lab: Lab)
 
 def test_a_mount_that_holds_inode_locks_can_be_stopped(lab: Lab) -> None:
     lab.up()
-    heal, serving = healer(lab), lab.pid("mount-0")
+    heal = healer(lab)
     log = open_log(lab, "log", os.O_DSYNC)
     lab.do("cut", "mount-0")
     wait_until(lambda: remembered_size(log) >= INFLATED_SIZE, "the size is inflated")
@@ -115,4 +115,4 @@ def test_a_mount_that_holds_inode_locks_can_be_stopped(lab: Lab) -> None:
     os.kill(lab.supervisor("mount-0"), signal.SIGTERM)
     expect(isinstance(call.outcome(60), OSError), "the append is not failed")
     heal()
-    wait_until(lambda: not os.path.exists(f"/proc/{serving}"), "the mount has stopped")
+    wait_until(lambda: not lab.is_running("mount-0"), "the mount has stopped")
