@@ -22,15 +22,16 @@ def test_long_appends_of_two_hosts_lie_whole_where_they_say(
 
 
 def test_a_long_read_ends_only_where_the_file_has(
-    client: catena.Client, other: catena.Client, home: str
+    client: catena.Client, home: str, mounted: list[Path]
 ) -> None:
+    """The seventeenth record crosses 16 MiB, where the read is split."""
     record, buffer, counts = bytes(1_000_000), bytearray(32 * MIB), set()
-    for name in range(8):
-        with other.open(f"{home}/{name}", "ab") as log, ThreadPoolExecutor() as pool:
-            log.write(record * 12)
-            appends = pool.submit(log.writelines, [record] * 8)
+    for name in "abcdefgh":
+        with open(mounted[0] / name, "ab", buffering=0) as log, ThreadPoolExecutor() as pool:
+            file = client.open(f"{home}/{name}")
+            appends = pool.submit(log.writelines, [record] * 20)
             while not appends.done():
-                counts.update(client.read_into([(f"{home}/{name}", 0, buffer)]))
+                counts.add(file.pread_into(buffer, 0))
             appends.result()
     assert counts and [count for count in counts if count % len(record)] == []
 
