@@ -294,10 +294,7 @@ impl Core {
         };
         loop {
             inode.wait_while(state, is_closed)?;
-            // The task that applies them may still be asking meta, behind a recall that waits for this read.
-            inode.await_write_backs_while(state, |state| state.owner.is_none())?;
-            self.apply_write_backs(inode, state)?;
-            inode.await_write_backs(state)?;
+            self.finish_write_backs(inode, state)?;
             let want = state.want_for_pages();
             if self.refuses_pages.load(SeqCst) {
                 return Err(Error::stopped());

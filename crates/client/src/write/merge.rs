@@ -297,6 +297,19 @@ impl Core {
         inode.changed.notify_all();
     }
 
+    /// As [`Inode::await_write_backs`], for a caller that a recall may be waiting for. The task that applies the write-backs
+    /// may still be asking meta, behind that recall. So an owner applies them itself.
+    pub fn finish_write_backs(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+        let answered = state.write_backs.answered;
+        loop {
+            inode.wait_while(state, |it| it.write_backs.applied < answered && !it.may_apply_write_backs())?;
+            self.apply_write_backs(inode, state)?;
+            if state.write_backs.applied >= answered {
+                return Ok(());
+            }
+        }
+    }
+
     /// Applies the write-backs that are queued now, for as long as this host owns the file. It asks for no lease, so the
     /// answer to a recall can wait for it.
     pub fn apply_write_backs(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {

@@ -236,7 +236,7 @@ impl Core {
         state: &mut Guard<'_>,
         must_commit: fn(&Owner) -> bool,
     ) -> Result<()> {
-        inode.await_write_backs(state)?;
+        self.finish_write_backs(inode, state)?;
         inode.wait_while(state, State::is_mode_ending)?;
         let lease_generation = state.lease_generation;
         if state.owner.as_ref().is_some_and(|owner| must_commit(owner) || owner.is_committing) {

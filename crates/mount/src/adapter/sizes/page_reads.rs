@@ -117,7 +117,12 @@ impl<'sizes> PageFit<'sizes> {
         let Self { sizes, node, .. } = *self;
         sizes.adjust_soon(node);
         std::thread::sleep(Duration::from_millis(1));
-        let is_served = sizes.look(node, RememberedSize::is_held) || sizes.queue.has_write(node);
+        // A holder whose settle has been answered waits for the kernel, and so perhaps for this page.
+        let is_working = |it: &RememberedSize| {
+            it.is_held() && !matches!(it.update(), Update::Answered { caller: Caller::Mount, .. })
+        };
+        let is_served = sizes.look(node, is_working)
+            || sizes.queue.has_write(node) && !sizes.look(node, RememberedSize::is_held);
         self.blocked_attempts += u32::from(!is_served && sizes.settles.is_blocked(node));
         if self.blocked_attempts < MAX_BLOCKED_ATTEMPTS {
             pause().map(|()| false)
