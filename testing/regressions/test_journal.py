@@ -1,4 +1,4 @@
-"""The expected failures, the open bugs in journal/bugs and the lists of known issues must match."""
+"""The expected failures, the open bugs in journal/bugs and the README's known issues must match."""
 
 import os
 import re
@@ -70,15 +70,9 @@ def test_every_test_that_an_entry_names_exists() -> None:
     assert sorted((slug, name) for slug, name in named if name.count("_") >= 3 and name not in words) == []
 
 
-def test_the_known_issues_are_exactly_the_open_bugs_and_the_readme_has_the_worst():
-    readme = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    worst, others = (
-        set(re.findall(r"journal/bugs/([\w-]+)\.md", text))
-        for text in (readme, (REPOSITORY / "docs/known-issues.md").read_text())
-    )
-    assert worst | others == open_entries().keys()
-    is_grave = re.compile(r"\*\*Kind:\*\* [^.]*(lost data|wrong answer|security)").search
-    assert {slug for slug, text in open_entries().items() if is_grave(text)} <= worst
+def test_the_known_issues_are_exactly_the_open_bugs():
+    issues = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    assert set(re.findall(r"journal/bugs/([\w-]+)\.md", issues)) == open_entries().keys()
 
 
 def test_the_index_is_current(capsys):
