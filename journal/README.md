@@ -52,6 +52,7 @@ that earlier entries use. These recur everywhere:
 | [Range digests](range-digests.md) | How a restarted replica finds what it missed without reading its whole index |
 | [Rolled-back drives](rolled-back-drives.md) | Surviving a drive that lost its last writes, and when one replica may serve alone |
 | [Two rolled-back drives](two-rolled-back-drives.md) | Detecting that two replicas lost the same writes, and recovering them from the third |
+| [Destroying copies](destroying-copies.md) | When a copy may be discarded, overwritten or reformatted |
 | [Data in doubt](data-in-doubt.md) | Giving an error for the bytes that a trusted copy or a restore may have wrong, and only for those |
 
 ## Leaders and failover
@@ -158,6 +159,7 @@ that earlier entries use. These recur everywhere:
 | [The size that the kernel remembers](remembered-size.md) | A stale `stat` on Linux 7.3, and a `chmod` that another host ignored |
 | [Unmarked appends](unmarked-appends.md) | The first defence against `RWF_APPEND` overwriting other hosts' records |
 | [Ambiguous writes and truncates](ambiguous-writes.md) | Its replacement, which also works in containers |
+| [The outcome of a split call](split-outcomes.md) | Where a part of a call may be written, and what its failure does to the other parts |
 | [Split calls](split-calls.md) | Keeping chunks atomic and appends whole when the kernel splits a call |
 | [Truncating opens](truncating-opens.md) | Why the kernel, and not the mount, truncates for `O_TRUNC` |
 | [Moved directories](moved-directories.md) | Avoiding `ESTALE` after another host moves a directory |
@@ -176,6 +178,7 @@ that earlier entries use. These recur everywhere:
 | [Controlling the kernel's size](settled-sizes.md) | Settles and voided replies, in place of a model of every size that the kernel might have |
 | [The cost of the fixes](cost-of-the-fixes.md) | The training job before and after the bug fixes |
 | [Mapped reads](mapped-reads.md) | Keeping pages across `open`, and fitting read-ahead to each file |
+| [Shown sizes](shown-sizes.md) | Raising the kernel's size before any reply shows that the file is longer |
 | [Stores across hosts](stores-across-hosts.md) | Why a file's age cannot change an answer: locks carry stores, and meta says which were overtaken |
 | [Running programs](running-programs.md) | `ETXTBSY` across hosts, at no cost to other opens |
 | [Mapped stores](mapped-stores.md) | Letting two hosts write different bytes of one page |
@@ -221,6 +224,7 @@ that earlier entries use. These recur everywhere:
 | [Fuzzing](fuzzing.md) | Feeding malformed messages and stored records to each component |
 | [Separate machines](separate-machines.md) | Power cuts, long outages, overloaded processors and another kernel |
 | [The last check](last-check.md) | An independent test of the promises, which found two wrong answers |
+| [Unreleased work](unreleased-work.md) | The commit that holds the features and speed work which were set aside |
 | [The outside check](outside-checks.md) | Its totals and breaches while the bugs were being fixed |
 | [An `EIO` under starvation](eio-under-starvation.md) | Tracing a test that failed once to its likely cause |
 | [The test harnesses](harnesses.md) | Keeping test tools out of the production binary |

@@ -7,30 +7,132 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [Meta believes a chain in doubt that says it has no such chunk](absent-chunk-is-believed-in-a-doubt.md) | lost data |
+| [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
+| [A write of over 16 MiB that extends a file can overwrite another host's append](long-write-overwrites-a-later-append.md) | lost data |
+| [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
+| [A neighbour's lock lets a program that has lost its own lock truncate the file](neighbours-lock-admits-a-late-truncate.md) | lost data |
+| [After a restore, a file that was replaced by rename has lost both its versions](restore-loses-a-file-replaced-by-rename.md) | lost data |
+| [A chain that resumes from an older copy loses a fence, and the fenced write lands](rollback-loses-a-fence.md) | lost data |
+| [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
+| [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
+| [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
+| [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
+| [A host's record that a chunk is not in doubt outlives a restore](cleared-chain-outlives-a-restore.md) | wrong answer |
+| [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
+| [A dead host's overwrite changes a file, but not its times](dead-hosts-overwrite-keeps-the-old-times.md) | wrong answer |
+| [A failed write past the end of a file can appear after a `stat` has missed it](failed-extension-appears-after-a-stat.md) | wrong answer |
+| [Killing a process can leave part of an overwrite that an io_uring worker was submitting](killed-ring-worker-tears-a-chunk.md) | wrong answer |
+| [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
+| [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
+| [`link` of an existing file gives `ENOENT` beside appends and `stat` calls](link-of-a-growing-file-gives-enoent.md) | wrong answer |
+| [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
+| [`getcwd` gives `ENOENT` after a rename on its own host](own-rename-beside-a-lookup-breaks-getcwd.md) | wrong answer |
+| [A writer tells the chain an outdated size, which hides a lost append or a filled gap](owner-names-the-size-at-its-grant.md) | wrong answer |
+| [A read-only mapping gives old bytes for ever after an orderly stop of its mount](read-only-mapping-outlives-its-mount.md) | wrong answer |
+| [A read that races the end of a doubt gives old bytes, and its host caches them](read-races-the-end-of-a-doubt.md) | wrong answer |
+| [After a restore, a rename publishes a file that was half written at the backup](restore-forgets-unsynced-writers.md) | wrong answer |
+| [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
+| [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
+| [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
+| [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
+| [A write lands after a restore has surveyed the chunks](write-lands-after-a-restores-survey.md) | wrong answer |
+| [One client can claim every volume's room](client-can-claim-all-the-room.md) | security |
+| [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
+| [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
+| [A directory's snapshots are listed without read permission](snapshots-are-listed-without-read-permission.md) | security |
+| [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
+| [An asynchronous overwrite, a truncate and a page fault hang a file](asynchronous-write-truncate-and-fault-deadlock.md) | hang or crash |
+| [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
+| [A volume that is down blocks the directory that it is grafted in](down-volume-blocks-its-parent-directory.md) | hang or crash |
+| [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
+| [`F_SETLKW` gives `EINTR`, and its process has the lock](interrupted-lock-is-kept.md) | hang or crash |
+| [A large failure can abort every manager in turn](large-batch-aborts-each-manager.md) | hang or crash |
+| [After a restore, a manager on the old etcd is not refused](manager-on-the-old-store-leads-for-ever.md) | hang or crash |
+| [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
+| [A mount ends if its serving process is killed while its credentials are expired](mount-ends-if-killed-with-expired-credentials.md) | hang or crash |
+| [A mount hangs if its log does not drain](mount-hangs-behind-its-log.md) | hang or crash |
+| [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
+| [A read into shared memory that is full never returns](read-into-full-shared-memory-never-returns.md) | hang or crash |
+| [A remount succeeds although the new process cannot serve](replacement-is-not-checked-before-it-serves.md) | hang or crash |
+| [A passing error at boot stops a server for good](server-stays-down-after-a-late-address.md) | hang or crash |
+| [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
+| [A crash during `open` leaves the file busy](crash-during-open-leaves-a-handle.md) | broken promise |
 | [A mount that crashes while the managers are down loses its locks](crash-without-managers-loses-locks.md) | broken promise |
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
+| [Creating a file gives `ENOSPC` although small writes would fit](create-is-refused-after-space-was-freed.md) | broken promise |
+| [A dead host keeps the space of a file that it had closed](dead-host-keeps-a-closed-files-space.md) | broken promise |
+| [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
+| [A dead host's slices keep their room](dead-hosts-slices-keep-their-room.md) | broken promise |
+| [`catena doctor` passes revoked credentials](doctor-passes-revoked-credentials.md) | broken promise |
+| [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
+| [A corrupt staged write is dropped with no alert](dropped-orphan-raises-no-alert.md) | broken promise |
+| [A snapshot from before a loss is in doubt](early-snapshot-is-needlessly-in-doubt.md) | broken promise |
+| [A meta failover forgets the promised room](failover-forgets-promised-room.md) | broken promise |
+| [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
+| [`fsck` misses a snapshot's file that has lost its end](fsck-misses-a-lost-end-in-a-snapshot.md) | broken promise |
+| [A graft is renamed with its parent](graft-moves-with-its-parent.md) | broken promise |
+| [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
+| [A new manager forgets the preallocations of a volume that is down](manager-forgets-a-down-volumes-preallocations.md) | broken promise |
+| [A restart of meta drops a healthy host's stores](meta-restart-drops-a-healthy-hosts-stores.md) | broken promise |
+| [A chunk that meta is creating escapes a doubt](new-chunk-escapes-a-doubt.md) | broken promise |
+| [A file's new owner is refused through a descriptor from before the `chown`](new-owner-is-refused-through-an-old-descriptor.md) | broken promise |
+| [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
+| [One volume's share of the room gives the others `ENOSPC`](other-volumes-claims-give-enospc.md) | broken promise |
+| [Just after a failover, an owner buffers writes although another host has the file open for writing](owner-buffers-before-a-writer-has-rejoined.md) | broken promise |
+| [Punching whole chunks needs room, if the file was ever in a snapshot](punch-of-frozen-chunks-needs-room.md) | broken promise |
+| [A punch writes zeros, and asks for no room](punch-writes-zeros-without-room.md) | broken promise |
+| [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
+| [A second restore from one backup puts unchanged files in doubt](repeated-restore-puts-unchanged-files-in-doubt.md) | broken promise |
+| [A scheduled snapshot drops a cut-off host's stores to a file that was once truncated](schedule-drops-stores-to-a-truncated-file.md) | broken promise |
+| [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
+| [Writes to a shared file take the room that was promised to other writers](shared-writes-take-promised-room.md) | broken promise |
+| [One small write ends a chunk's preallocation](small-write-ends-a-preallocation.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
-| [A split read can end early when the mount's process is replaced](split-read-ends-early-at-a-takeover.md) | broken promise |
+| [A snapshot takes a volume so far past its limit on records that writes fail](snapshot-takes-a-volume-past-its-records.md) | broken promise |
 | [A stalled asynchronous read gives `EINTR` because its process maps another file](stalled-asynchronous-read-is-refused.md) | broken promise |
+| [The status is healthy with a dead etcd member](status-misses-a-dead-etcd-member.md) | broken promise |
+| [The status is healthy with all of a chain's copies in one failure domain](status-misses-copies-in-one-domain.md) | broken promise |
 | [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
 | [A truncated file is needlessly in doubt](truncated-file-is-needlessly-in-doubt.md) | broken promise |
+| [Two volumes preallocate the same room](two-volumes-preallocate-the-same-room.md) | broken promise |
+| [A volume that was started by mistake stops all backups](unused-volume-stops-backups.md) | broken promise |
 
 ## Partly fixed
 
 | Bug | Kind |
 |---|---|
+| [`copy_file_range` was made twice, and undid another host's later write](copy-was-made-twice.md) | lost data |
+| [A drive that returns after `catena trust` can be overwritten with a write that only it has](late-holder-is-compared-by-its-newest-version.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
+| [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
+| [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
+| [An append on a cut-off host took the inflated size for its position](append-took-the-inflated-size.md) | wrong answer |
+| [An asynchronous read beside an append can end inside a record](asynchronous-read-ends-inside-a-record.md) | wrong answer |
+| [`copy_file_range` tears chunks if its target has ever been mapped](copy-into-a-once-mapped-file-tears-chunks.md) | wrong answer |
+| [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
+| [A long append that fails can leave its first bytes in the log](failed-long-append-leaves-its-first-bytes.md) | wrong answer |
 | [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
+| [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
+| [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
+| [A mapping can stay stale on a host whose mount is frozen or dead](mapping-stays-stale-on-a-cut-off-host.md) | wrong answer |
+| [A move between volumes can drop a change of owner or of extended attributes](move-between-volumes-drops-a-change-of-owner.md) | wrong answer |
 | [An `RWF_NOAPPEND` write is appended](noappend-write-is-appended.md) | wrong answer |
 | [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
 | [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
 | [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
+| [A read of over 16 MiB that reaches a bad chunk returns a short count](split-read-hides-a-later-error.md) | wrong answer |
+| [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
 | [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
+| [Root in a container posed as a supervisor](container-posed-as-a-supervisor.md) | security |
+| [An ordinary user hung the mount for everyone](users-memory-hung-the-mount.md) | security |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
+| [On Linux 6.12, `execve` and its asynchronous read waited for each other](execve-and-its-read-waited-for-each-other.md) | hang |
 | [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
+| [A load inside a file gives `SIGBUS` while hosts punch and truncate its end](load-inside-a-file-gives-sigbus.md) | hang or crash |
 | [Processes that wait for each other's `fcntl` locks never get `EDEADLK`](lock-deadlocks-go-undetected.md) | hang |
 | [The manager fell behind its requests when a rack died](manager-fell-behind-when-a-rack-died.md) | hang or crash |
 | [A read never returned while its file was often touched or reopened](read-starved-by-recalls.md) | hang or crash |
@@ -40,24 +142,22 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Some waiting callers cannot be killed](waiting-callers-cannot-be-killed.md) | hang or crash |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |
 | [After very many writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
+| [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
 | [Chunks that were punched out still counted against the quota](punched-chunks-still-count.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
 | [A `ZERO_RANGE` that the quota refused had already grown the file](refused-zero-range-grows-the-file.md) | broken promise |
 | [A schedule stalled and showed no failure](schedule-stalled-without-a-word.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
+| [Valid calls fail although nothing has failed](valid-calls-fail-with-no-fault.md) | broken promise |
 
 ## Kernel limit
 
 | Bug | Kind |
 |---|---|
-| [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
-| [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
-| [A mapping can stay stale on a host whose mount is frozen or dead](mapping-stays-stale-on-a-cut-off-host.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [Before Linux 6.6, every shared mapping fails with `ENODEV`](shared-mappings-fail-before-linux-6-6.md) | broken promise |
-| [Valid calls fail although nothing has failed](valid-calls-fail-with-no-fault.md) | broken promise |
 
 ## Not a bug
 
@@ -71,17 +171,24 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [A write that its sender had given up stored another file's bytes](abandoned-write-stored-another-files-bytes.md) | lost data |
+| [An abrupt exit gave up its writes on a healthy cluster](abrupt-exit-gave-up-on-a-healthy-cluster.md) | lost data |
 | [One append after a backup lost the older bytes of a file that was ever in a snapshot](append-after-a-backup-lost-older-bytes.md) | lost data |
 | [After a truncate had overtaken an asynchronous write, appends went wrong](append-after-an-overtaken-write-overwrote-data.md) | lost data |
 | [After an outage, one drive's bad copy of an unfinished write replaced two good copies](bad-copy-of-an-unfinished-write-spread.md) | lost data |
 | [A call by path ignored that its host had lost the file's lock](call-by-path-ignores-a-lost-lock.md) | lost data |
 | [One destroyed drive lost a chain whose other drives had every acknowledged write](chain-lost-with-its-last-member.md) | lost data |
+| [Writes were confirmed on one drive after `copies` had been raised](chains-kept-their-first-minimum-of-copies.md) | lost data |
 | [During an upgrade, a `chmod` or a `stat` zeroed another host's later write](chmod-zeroed-a-later-write-during-an-upgrade.md) | lost data |
 | [Replaced chunks were not kept for a backup that meta did not know of](chunks-were-not-kept-for-some-backups.md) | lost data |
 | [Closing a client hid dropped writes](closing-a-client-hid-dropped-writes.md) | lost data |
 | [A copy into part of a page discarded the stores to the rest of it](copy-discards-stores.md) | lost data |
+| [After a crash, the later parts of an asynchronous write were served alone](crash-let-later-parts-overwrite-records.md) | lost data |
+| [Ctrl-C dropped written text, and `close` succeeded](ctrl-c-dropped-written-text.md) | lost data |
 | [Two drives that lost a write outvote a third whose index is damaged](damaged-drive-is-outvoted.md) | lost data |
+| [A damaged list of lost chunks counted as empty](damaged-list-of-lost-chunks-counted-as-empty.md) | lost data |
+| [A drive that had changed places with another was given up](drive-that-changed-places-was-given-up.md) | lost data |
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
+| [An exit at the limit on threads lost writes in silence](exit-at-the-thread-limit-lost-writes.md) | lost data |
 | [A long asynchronous write that failed in part erased other hosts' synced bytes](failed-long-write-erased-the-file.md) | lost data |
 | [A meta failover forgot that an owner had dropped its writes](failover-forgot-an-abandoned-file.md) | lost data |
 | [After a fence on a lone member, two drives could outvote the third](fence-let-two-drives-outvote-the-third.md) | lost data |
@@ -95,25 +202,35 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: fsspec's `mv` replaced a link to a directory](fsspec-move-replaced-a-link-to-a-directory.md) | lost data |
 | [Python: fsspec's `rm` could remove the wrong files](fsspec-removes-the-wrong-files.md) | lost data |
 | [Python: fsspec took an existing directory for a pattern, and moved a link over its own file](fsspec-took-a-directory-for-a-pattern.md) | lost data |
+| [`rm`, `mv`, `copy` and `get` changed files that were not named](fsspec-took-more-than-was-named.md) | lost data |
 | [Python: a transaction could leave files under their hidden names](fsspec-transaction-left-files-uncommitted.md) | lost data |
 | [Python: a second start or a forked child dropped a transaction's files](fsspec-transaction-lost-drafts-and-modes.md) | lost data |
 | [Python: `put_file(mode="create")` could overwrite a file](fsspec-upload-overwrote-despite-create.md) | lost data |
 | [A full cluster drops writes that it has accepted](full-cluster-drops-accepted-writes.md) | lost data |
 | [fsspec's `get` and `put` emptied a file whose local path was the file itself](get-or-put-onto-itself-empties-the-file.md) | lost data |
 | [A host's own growth of a file did not reach the file's aliases](growth-missed-the-aliases.md) | lost data |
+| [A signal handler's exception swallowed the report of lost writes](handler-swallowed-the-report-of-a-loss.md) | lost data |
 | [An heir staged a write with a lost block, took over, and destroyed the good copies](heir-took-over-with-a-lost-block.md) | lost data |
 | [A hidden caller's `RWF_APPEND` write landed in the wrong place](hidden-append-landed-in-the-wrong-place.md) | lost data |
 | [A host that only had a file open cost a cut-off writer its unsynced writes](idle-follower-took-a-cut-off-hosts-writes.md) | lost data |
+| [A job ran on after SIGTERM, and published half a file](job-ran-on-after-sigterm.md) | lost data |
 | [The kernel zeroed another host's later write in a mapped page](kernel-zeroed-another-hosts-later-write.md) | lost data |
 | [A killed process's write landed over a later, synced write](killed-writers-change-lands-late.md) | lost data |
 | [With one etcd member left, the guide discarded it for a backup](last-etcd-member-was-discarded.md) | lost data |
+| [The drive with the last good copy of a block was reformatted](last-good-block-was-reformatted.md) | lost data |
 | [A late reply to `stat` cut off stores to a file that had grown again](late-stat-cut-off-stores.md) | lost data |
 | [A returning host's old store replaced another host's synced write](late-store-replaced-a-synced-write.md) | lost data |
+| [The later parts of a split append overwrote other hosts' records](later-parts-of-an-append-overwrote-records.md) | lost data |
 | [A meta leader that outlived a power cut made its standby trust an old copy of etcd](leader-vouched-for-an-old-copy-of-etcd.md) | lost data |
+| [A `DataLoader`'s workers lost their writes at a normal exit](loader-workers-lost-their-writes-at-exit.md) | lost data |
 | [A lock did not carry its holder's stores, so SQLite in WAL mode lost committed rows](lock-did-not-carry-stores.md) | lost data |
 | [A log that was appended to in bursts outgrew its message, and could not be read](log-outgrew-its-message.md) | lost data |
+| [A long append through the library was split](long-library-append-was-split.md) | lost data |
+| [A lookup undid a raise of the size, and synced appends and stores were lost](lookup-undid-a-raise.md) | lost data |
 | [One lost write to an index served old data, or aborted the server](lost-index-write-served-old-data.md) | lost data |
+| [Lowering a size without the inode lock could raise it unrecorded](lowering-without-the-lock-could-raise-the-size.md) | lost data |
 | [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |
+| [The members that noticed a lost write were evicted](member-that-noticed-a-lost-write-was-evicted.md) | lost data |
 | [A move left both of a chain's copies on one server](move-left-both-copies-on-one-server.md) | lost data |
 | [A change of manager after a power cut let meta serve an old copy of etcd](new-manager-ends-metas-wait-for-witnesses.md) | lost data |
 | [A new size made the kernel zero another host's bytes in a mapped page](new-size-zeroed-another-hosts-bytes-in-a-page.md) | lost data |
@@ -121,6 +238,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An old copy of etcd was served while all the witnesses of its last change were away](old-copy-is-served-while-its-witnesses-are-away.md) | lost data |
 | [An old copy of etcd was served as healthy](old-copy-of-etcd-was-served.md) | lost data |
 | [After a power cut, meta served an old copy of etcd before the chains were found unproven](old-copy-was-served-before-chains-were-unproven.md) | lost data |
+| [If the newer copy dies during a merge, the older one takes over with no doubt](older-copy-takes-over-during-a-merge.md) | lost data |
 | [Another host's older store could replace a synced write](older-store-replaces-a-synced-write.md) | lost data |
 | [One descriptor's `fsync` hid a dead host's lost writes from all the others](one-sync-hid-a-loss-from-the-others.md) | lost data |
 | [One truncate emptied two files](one-truncate-emptied-two-files.md) | lost data |
@@ -140,12 +258,15 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: `fsync` through the read proxy did nothing](python-sync-through-the-proxy-did-nothing.md) | lost data |
 | [Python: a text file that was never closed lost its last writes at exit](python-unclosed-text-file-lost-its-end.md) | lost data |
 | [A user who could only read a file cleared its loss](reader-cleared-a-loss.md) | lost data |
+| [A refused append through io_uring truncated the log](refused-ring-append-truncated-the-log.md) | lost data |
 | [A remount during a failing long write erased other hosts' synced bytes](remount-forgot-a-failed-long-write.md) | lost data |
 | [A removal or a rename by a name that was not cached ignored a lost lock](removal-by-an-uncached-name-ignored-a-lost-lock.md) | lost data |
 | [A rename published a file without the stores to its mapping](rename-skips-mapped-stores.md) | lost data |
 | [A repair overlooked a former member's last acknowledged write](repair-overlooked-a-staged-version.md) | lost data |
 | [A holder that asked for its `flock` lock again did not learn that it had lost it](repeated-flock-hid-a-lost-lock.md) | lost data |
 | [A restore destroyed bytes that had survived](restore-destroyed-bytes-that-survived.md) | lost data |
+| [SIGTERM lost writes after a program had restored its handler](restored-handler-lost-writes-at-sigterm.md) | lost data |
+| [`restore table` erased the servers that the backup lacked](restored-table-erased-the-new-servers.md) | lost data |
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
 | [A resync overwrote good copies of a block with a corrupt one](resync-overwrote-good-blocks.md) | lost data |
 | [A backup whose last request was retried counted as two](retried-backup-counted-twice.md) | lost data |
@@ -166,6 +287,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A partitioned host's truncate emptied the next lock holder's file](truncate-lands-after-its-lock-was-lost.md) | lost data |
 | [Two drives that lost a write outvoted the third](two-drives-outvoted-the-third.md) | lost data |
 | [A joiner that replaced a hung member was trusted before it had caught up](unfinished-joiner-was-trusted.md) | lost data |
+| [A failed look at `/proc` made a later part of an append a new call](unreadable-proc-file-changed-a-calls-identity.md) | lost data |
 | [An upgrade of a mount hid that a `read` into a mapping had lost its bytes](upgrade-hid-bytes-lost-from-a-mapping.md) | lost data |
 | [A volume that was newer than the restored table was erased](volume-newer-than-the-backup-was-erased.md) | lost data |
 | [A rename published a file whose write-back had died in a crash](write-back-lost-in-a-crash-not-reported.md) | lost data |
@@ -173,37 +295,51 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write into an unreadable block was acknowledged, and destroyed the block](write-into-unreadable-block-destroyed-it.md) | lost data |
 | [Writers of a shared file that were cut off together lost their unsynced slices](writers-cut-off-together-lost-their-slices.md) | lost data |
 | [An absentee's unfinished write was merged although the chain had begun a later one](absentees-write-was-merged-beneath-a-later-one.md) | wrong answer |
-| [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
+| [`catena trust --accept-data-loss` also makes volumes go on without their witnesses](accepting-data-loss-dismisses-witnesses.md) | wrong answer |
 | [An append landed after it had given `EIO`](append-lands-after-its-error.md) | wrong answer |
 | [An appender's `fsync` succeeded although another host's appends were lost](appenders-sync-hid-lost-appends.md) | wrong answer |
+| [An asynchronous read mixed two versions of a chunk at a remount or a crash](asynchronous-read-was-torn-at-a-takeover.md) | wrong answer |
 | [An asynchronous write was taken for part of a later append](asynchronous-write-was-taken-for-a-later-append.md) | wrong answer |
 | [A slice of a file that was sized first changed neither `mtime` nor `ctime`](buffered-slice-leaves-the-times-unchanged.md) | wrong answer |
 | [A busy host said that a lock was held after its last close](busy-host-kept-a-closed-lock.md) | wrong answer |
+| [Bytes that `pread` had just returned lay past the end of the file](bytes-just-read-lay-past-the-end.md) | wrong answer |
 | [Another host's `chmod` removed a bind mount that covered the file](chmod-removed-a-bind-mount.md) | wrong answer |
+| [`copy_file_range` copied part of one write](copy-had-part-of-a-write.md) | wrong answer |
 | [One create was applied twice](create-is-applied-twice.md) | wrong answer |
 | [A dead heir's unfinished write replaced an absentee's merged one](dead-heirs-write-replaced-a-merged-one.md) | wrong answer |
 | [A drive that was restored twice passed as proven, and served old data](drive-restored-twice-passed-as-proven.md) | wrong answer |
+| [A drive that has lost writes, but kept its side files, vouches for those writes](drive-vouches-for-writes-that-it-lost.md) | wrong answer |
 | [A create on a host that was frozen past its lease took effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
 | [fsck found no damage in a file whose lost bytes gave an error](fsck-missed-the-lost-end-of-a-chunk.md) | wrong answer |
+| [`walk`, `find` and `du` found nothing in an outage](fsspec-found-nothing-in-an-outage.md) | wrong answer |
+| [`pipe` and `cat` ignored their options](fsspec-ignored-options.md) | wrong answer |
+| [Loaders read a transaction's uncommitted files](fsspec-listed-uncommitted-files.md) | wrong answer |
 | [fsspec moved a directory into its new name, if both names ended with a slash](fsspec-moved-a-directory-into-its-new-name.md) | wrong answer |
 | [A hidden caller's append gave `EINTR` at SIGTERM, and took effect](hidden-append-took-effect-after-eintr.md) | wrong answer |
 | [A hidden caller can race with a refusal or a truncate](hidden-caller-races-with-a-refusal-or-a-truncate.md) | wrong answer |
+| [Killing a process left part of its `write`](killed-writer-left-part-of-a-write.md) | wrong answer |
+| [Growth by a writer that was killed was never announced](killed-writers-growth-was-not-announced.md) | wrong answer |
 | [The last part of a refused append was stored](late-part-of-a-refused-append-was-stored.md) | wrong answer |
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
 | [Restoring a later backup gave snapshots with wrong bytes](later-backups-snapshot-had-wrong-bytes.md) | wrong answer |
+| [An iterator over a file's lines ended for good](line-iterator-ended-for-good.md) | wrong answer |
 | [A link to an open file gave `ENOENT` although the file had a name](link-of-a-descriptor-failed-after-a-race.md) | wrong answer |
 | [`abandon` said that no file was affected when it could not ask a volume](lists-of-files-omitted-a-volume.md) | wrong answer |
 | [A lock outlived its `close`](lock-outlives-its-close.md) | wrong answer |
 | [A shared log skipped records in the middle of one writer's sequence](log-skipped-records.md) | wrong answer |
 | [A long asynchronous append was stored out of order](long-append-was-stored-out-of-order.md) | wrong answer |
 | [Calls that the kernel split tore chunks and interleaved appends](long-calls-are-split.md) | wrong answer |
-| [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
-| [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
+| [A read of over 16 MiB ended inside a record](long-python-read-ended-inside-a-record.md) | wrong answer |
+| [`lseek` to the end could give the inflated size](lseek-gave-the-inflated-size.md) | wrong answer |
+| [`tar --sparse` archived zeros for a file that was filled through a mapping](mapped-file-showed-no-blocks.md) | wrong answer |
 | [A mapping can show bytes that its own host's `read` has already seen changed, while that change is stalled](mapping-lags-behind-a-punch-in-progress.md) | wrong answer |
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |
 | [A repair took an old block that only had the same checksum](old-block-with-the-same-checksum-was-served.md) | wrong answer |
+| [An old copy that is ahead of the other members hides the rollback](old-copy-that-is-ahead-hides-a-rollback.md) | wrong answer |
+| [An older release's `catena trust` made a cluster serve old bytes](old-trust-command-vouches-for-drives.md) | wrong answer |
+| [A host's own append lay past a false end of file](overtaken-append-was-hidden-from-its-host.md) | wrong answer |
 | [A follower's own write kept it from raising the remembered size](own-write-hid-another-hosts-growth.md) | wrong answer |
 | [A file's owner counted too few blocks after `fallocate`](owner-counted-too-few-blocks.md) | wrong answer |
 | [A punch on full drives gave `ENOTCONN`](punch-gave-enotconn-on-full-drives.md) | wrong answer |
@@ -216,9 +352,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A refusal made an append of a repeated `RWF_NOAPPEND` write](refusal-made-an-append-of-a-noappend-write.md) | wrong answer |
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
 | [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
+| [A restart of the storage servers ends a doubt, and old bytes are read](restart-ends-a-doubt.md) | wrong answer |
 | [A restore did not notice a truncation once the file had grown again](restore-misses-a-truncation-that-was-written-over.md) | wrong answer |
 | [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
 | [A restored chain table trusted a drive that was reopened while the table was lost](restored-table-trusted-a-reopened-drive.md) | wrong answer |
+| [A host that returns from a partition can miss the growth by a silent writer](returning-follower-misses-a-silent-writers-growth.md) | wrong answer |
 | [A writer that came back made a sound file's rename fail](returning-writer-spoiled-a-rewritten-file.md) | wrong answer |
 | [`lseek` to the end gave the size from before another host's truncate](seek-to-the-end-gave-an-old-size.md) | wrong answer |
 | [A size that another host had seen disappeared](seen-size-disappears.md) | wrong answer |
@@ -228,24 +366,26 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The size of another host's slice outlasted this host's truncate](size-of-a-slice-undid-a-truncate.md) | wrong answer |
 | [The remembered size was raised before a starved truncate had lowered it](size-raised-before-a-starved-truncate.md) | wrong answer |
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
+| [An append that outlasted its lease was not announced to a new follower](slow-append-was-not-announced.md) | wrong answer |
 | [A slow raise of the remembered size could hide a smaller size that the kernel had learned since](slow-raise-hid-a-smaller-size.md) | wrong answer |
 | [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
 | [A `stat` gave the old size while a growing truncate's caller waited for a core](stat-misses-an-answered-truncate.md) | wrong answer |
 | [`stat` showed a size in the middle of a write](stat-shows-a-size-inside-a-write.md) | wrong answer |
 | [The status says healthy during an outage, and overstates the free space](status-understates-trouble.md) | wrong answer |
 | [A store past the end of a file survived its growth](store-past-the-end-survives-growth.md) | wrong answer |
+| [After a crash, a stored append returned a short count](stored-append-returned-a-short-count.md) | wrong answer |
 | [After `catena trust`, a synced overwrite read as its old bytes](synced-overwrite-read-as-old-bytes-after-trust.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
-| [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
 | [An heir that had yet to be compared replaced an absentee's merged write](uncompared-heir-replaced-a-merged-write.md) | wrong answer |
 | [An unreadable block was read as zeros, if its data had their checksum](unreadable-block-was-read-as-zeros.md) | wrong answer |
+| [One misdirected write in an index gave old bytes](unverified-index-pages-were-believed.md) | wrong answer |
 | [An inspected caller's `RWF_NOAPPEND` write was appended if its thread kept waking](waking-thread-passed-for-an-appender.md) | wrong answer |
+| [An asynchronous write that a truncate had overtaken lay past the end of the file](write-beside-a-truncate-lay-past-the-end.md) | wrong answer |
 | [A write gave `EINTR` at SIGTERM, and took effect](write-takes-effect-after-eintr-at-sigterm.md) | wrong answer |
 | [A writer was not told of a restore](writer-was-not-told-of-a-restore.md) | wrong answer |
 | [`tar --sparse` on another host archived zeros](written-file-shows-no-blocks.md) | wrong answer |
 | [After a `ZERO_RANGE` that grows a sparse file, its host reports too few blocks](zero-range-leaves-a-low-block-count.md) | wrong answer |
 | [A client that uses up a server's descriptors cannot be revoked](connections-defeat-revocation.md) | security |
-| [Root in a container posed as a supervisor](container-posed-as-a-supervisor.md) | security |
 | [A user's deep tree makes `status` stall meta and take memory without bound](deep-tree-makes-status-exhaust-meta.md) | security |
 | [A client with no right to a volume could stop it for an hour](expired-guest-stopped-a-volume.md) | security |
 | [A former owner could still `chmod`](former-owner-could-still-chmod.md) | security |
@@ -273,7 +413,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A truncate hid another host's `chmod`](truncate-hid-another-hosts-chmod.md) | security |
 | [832 bytes from another volume's client hang a volume's appends](unsent-frames-hang-a-volumes-appends.md) | security |
 | [A user could keep `catena remount` from the supervisor](user-keeps-remount-from-the-supervisor.md) | security |
-| [An ordinary user hung the mount for everyone](users-memory-hung-the-mount.md) | security |
 | [A write left the set-ID bits that another host had set](write-leaves-set-id-bits-from-another-host.md) | security |
 | [A write undid another host's `chmod`](write-undid-another-hosts-chmod.md) | security |
 | [A hostile writer could have its volume's store refused as an old copy](writer-can-have-its-volumes-store-refused.md) | security |
@@ -283,6 +422,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Appends started again for ever while one server was out of reach](appends-started-again-for-ever.md) | hang or crash |
 | [A host that kept writing a file starved another host's rename of it](busy-writer-starved-a-rename.md) | hang |
 | [A program whose name is not ASCII could not be killed during an outage](caller-with-a-cut-name-could-not-be-killed.md) | hang or crash |
+| [A read waited for ever after the manager had used a chain's versions twice](chain-versions-were-used-twice.md) | hang or crash |
 | [After a power cut, a chain with two full drives never serves again](chain-with-two-full-drives-never-resumes.md) | hang or crash |
 | [After a power cut, chains waited for a drive that could never open](chains-waited-for-a-damaged-drive.md) | hang or crash |
 | [A `chmod` beside stores to a mapping stalled the file for 20 s](chmod-beside-stores-stalled-a-file.md) | hang or crash |
@@ -291,6 +431,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [During an upgrade, one corrupt block hung a chunk's writes and the upgrade](corrupt-block-hung-writes-during-an-upgrade.md) | hang or crash |
 | [If the recovery table had ever been full, the next crash ended the mount](crash-after-a-full-recovery-table-ends-the-mount.md) | hang or crash |
 | [A mount that kept crashing held up other hosts' writes that extended its files](crash-loop-holds-up-other-hosts-writes.md) | hang or crash |
+| [Ctrl-C crashed a process in which another thread had called `os.system`](ctrl-c-crashed-after-os-system.md) | hang or crash |
 | [A current etcd was never compacted, filled up, and stopped the cluster](current-etcd-was-never-compacted.md) | hang or crash |
 | [A host that died in a large append blocked another host's writes without limit](dead-appender-blocked-writes.md) | hang or crash |
 | [A dead serving process kept the metrics port](dead-process-keeps-the-metrics-port.md) | hang or crash |
@@ -298,7 +439,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`drain --wait` never returns for a server with a failed drive](drain-waits-for-a-failed-drive.md) | hang or crash |
 | [A drive on a full file system did not reopen](drive-on-a-full-file-system-did-not-reopen.md) | hang or crash |
 | [etcd 3.5 did not start with Catena's settings](etcd-3-5-did-not-start.md) | hang or crash |
-| [On Linux 6.12, `execve` and its asynchronous read waited for each other](execve-and-its-read-waited-for-each-other.md) | hang |
+| [An exit hung if a finaliser closed a file that a daemon thread was using](exit-hung-beside-a-daemon-thread.md) | hang or crash |
 | [Replacing expired credentials made every meta server exit](expired-credentials-stopped-every-meta-server.md) | hang or crash |
 | [A killed or failed write that extended a shared file blocked it on every host](failed-extending-write-blocked-shared-file.md) | hang or crash |
 | [Python: loaders hung for good after an outage](failed-read-proxy-never-ends.md) | hang or crash |
@@ -313,6 +454,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A chain's only member lost its heirs although its drive hung](hung-member-lost-its-heirs.md) | hang or crash |
 | [Killing a mount while it followed a directory's move hung its callers](killed-mount-hangs-while-it-follows-a-move.md) | hang or crash |
 | [A killed write waited for its host's other writes](killed-write-waited-for-its-hosts-other-writes.md) | hang or crash |
+| [Two hosts' large writes and write-backs waited for each other](large-writes-and-write-backs-deadlocked.md) | hang or crash |
 | [A log without pages aborted the server](log-without-pages-aborted-the-server.md) | hang or crash |
 | [On a busy machine, a queue of 2,000 waiters for a lock all but stopped](long-lock-queue-stops-moving.md) | hang or crash |
 | [Writes waited without limit when over a quarter of the drives hung](many-hung-drives-stall-writes.md) | hang or crash |
@@ -322,15 +464,18 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Moving a drive, as documented, locks out the server that gets it](moved-drive-locks-out-its-new-server.md) | hang or crash |
 | [One `msync` blocked other files' page faults and lock releases](msync-blocks-other-files.md) | hang or crash |
 | [Mappings and backups failed in a cluster that was half upgraded](new-requests-failed-in-a-half-upgraded-cluster.md) | hang or crash |
+| [A page read and a lowering of the size waited for each other](page-read-and-lowering-waited-for-each-other.md) | hang or crash |
 | [Another host's page reads starved a write that extended the file](page-reads-starved-a-growing-write.md) | hang or crash |
 | [A panic could hang the mount for good](panic-hangs-the-mount.md) | hang or crash |
 | [After its writer had paused, a slice of a followed file waited for the drives](paused-slice-waited-for-the-drives.md) | hang |
+| [A punch, a store and another host's read hung a file](punch-waited-for-a-write-back-behind-a-recall.md) | hang or crash |
 | [A punch with another file's handle made the mount panic](punch-with-another-files-handle-panicked.md) | hang or crash |
 | [Python: a buffer in the file's own mapping deadlocked](python-buffer-in-the-files-own-mapping-deadlocked.md) | hang or crash |
 | [Python: a forked child could hang in its first read](python-child-hung-in-its-first-read.md) | hang or crash |
 | [Python: `put` never returned if its source became shorter](python-put-of-a-shrinking-file-hung.md) | hang or crash |
 | [Read-ahead blocks a drop of pages, and so every page fault](read-ahead-blocks-a-drop-of-pages.md) | hang |
 | [Python: a read into the file's own mapping never ended](read-into-the-files-own-mapping-never-ended.md) | hang or crash |
+| [After `mount -o remount,ro`, a file that another host shortens cannot be read](read-only-remount-breaks-shortened-files.md) | hang or crash |
 | [A read never returned while other hosts stored to a mapping of its file](read-starves-beside-mapped-stores.md) | hang or crash |
 | [A read waited behind a dead chain that it did not need](read-waits-behind-a-dead-chain.md) | hang or crash |
 | [Many readers of a long log could depose each meta leader in turn](readers-of-a-long-log-deposed-meta.md) | hang or crash |
@@ -359,14 +504,17 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A truncate and a slow page read waited for each other](truncate-waited-for-a-slow-page-read.md) | hang or crash |
 | [Truncated bytes evaded the quota, and could stop a volume's writers for ever](truncated-bytes-evade-the-quota.md) | hang or crash |
 | [On older kernels, unmounting during an outage could hang the supervisor](unmount-in-an-outage-hangs-on-older-kernels.md) | hang or crash |
+| [Loaders that waited for one volume stopped all reads through the proxy](waiting-loaders-used-up-the-read-proxy.md) | hang or crash |
 | [A write-back at the largest offset overflowed](write-back-at-the-largest-offset-overflowed.md) | hang or crash |
 | [The write budgets deadlock after a head restarts](write-budgets-deadlock.md) | hang or crash |
 | [A write waited 20 s for another host's stores](write-waited-for-another-hosts-stores.md) | hang |
 | [Writes to a mapped file that another host renamed deadlocked the mount](writes-to-a-renamed-mapped-file-deadlock.md) | hang or crash |
+| [One zeroed sector of its index made the whole of a last copy unreadable](zeroed-index-sector-closed-a-last-copy.md) | hang or crash |
 | [A standby that had been frozen started a second serving process](frozen-standby-started-a-second-serving-process.md) | crash |
 | [A killed supervisor failed every job on its host](killed-supervisor-failed-its-hosts-jobs.md) | crash |
 | [A supervisor that was killed during `catena remount` ended the mount](supervisor-killed-in-a-handover-ended-the-mount.md) | crash |
 | [A supervisor that was killed while it restarted a serving process ended the mount](supervisor-killed-in-a-restart-ended-the-mount.md) | crash |
+| [An asynchronous overwrite gives `EINTR` after a remount](asynchronous-overwrite-is-refused-after-a-remount.md) | broken promise |
 | [A bad sector ended a drive's log, and the server said nothing](bad-sector-ended-the-log-in-silence.md) | broken promise |
 | [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
@@ -374,18 +522,19 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A host's checkpoint crowded appends out of a slow network](checkpoint-crowds-out-appends.md) | broken promise |
 | [Checks excused wrong answers, or skipped themselves](checks-excused-wrong-answers.md) | broken promise |
 | [CI never ran the Python package's tests or the confined mounts'](ci-skipped-python-and-confined-mounts.md) | broken promise |
+| [One corrupt copy gives `EIO` while the other two servers restart](corrupt-copy-gives-eio-while-good-ones-restart.md) | broken promise |
 | [A lost block could not be overwritten after a truncate into it](cut-lost-block-cannot-be-overwritten.md) | broken promise |
 | [A drive with a damaged index could be reported as failed](damaged-index-was-reported-as-failed.md) | other |
 | [A dead appender made a log's writers wait for the drives for an hour](dead-appender-slowed-a-log-for-an-hour.md) | broken promise |
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |
 | [A direct append through io_uring was refused if its process also used `io_submit`](direct-ring-append-was-refused.md) | broken promise |
 | [`..` gave `ESTALE` while another host kept moving the directory](dot-dot-failed-beside-moves.md) | broken promise |
+| [Writers of a volume that was down stopped large writes to the others](down-volume-held-the-memory-for-writes.md) | broken promise |
 | [A failed sweep kept a dead writer's chunks for five minutes](failed-sweep-kept-a-dead-writers-chunks.md) | broken promise |
 | [Each meta failover restarted the wait for a dead host](failover-restarts-the-wait-for-a-dead-host.md) | broken promise |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [`catena forget` said that chains were being rebuilt, while they waited for `catena trust`](forget-hid-that-chains-wait.md) | broken promise |
 | [Python: a transaction locked a file's group out](fsspec-transaction-locked-out-the-group.md) | other |
-| [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
 | [A graft silently ended the snapshot schedule above it](graft-ended-a-snapshot-schedule.md) | broken promise |
 | [The guard left a mount whose supervisor was killed during an upgrade](guard-left-a-mount-that-was-being-upgraded.md) | broken promise |
 | [An upgrade of a busy mount waited for the mount's own request](handover-waited-for-its-own-request.md) | broken promise |
@@ -403,6 +552,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Stores to a mapping were lost at SIGTERM, with no report](mapped-stores-are-lost-at-sigterm.md) | broken promise |
 | [A mapping could not be read while the drives were full](mapping-could-not-be-read-on-full-drives.md) | broken promise |
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |
+| [`catena lost-writes --merge` leaves the merged files in doubt](merged-file-stays-in-doubt.md) | broken promise |
 | [A mount that was started on `.`, or through a link, could not reach its own files](mount-could-not-reach-itself.md) | broken promise |
 | [A mount that an earlier build had started with `--syncfs` could not be upgraded](mount-with-syncfs-could-not-be-upgraded.md) | broken promise |
 | [`open` gave `ESTALE` after another host had renamed the file and moved its directory](open-after-a-failed-move-gave-estale.md) | broken promise |
@@ -410,6 +560,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An overwrite waited for a frozen host that only had the file open](overwrite-waited-for-a-frozen-follower.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
 | [The Python package refused some contiguous buffers, and the move of a link](package-refused-some-buffers-and-a-move.md) | broken promise |
+| [A job got another job's `wait_seconds` through the proxy](proxy-gave-a-job-anothers-limit.md) | broken promise |
+| [One moment without descriptors broke large reads through the proxy](proxy-reads-failed-for-good.md) | broken promise |
+| [The read proxy could not be used from another PID namespace](proxy-refused-another-pid-namespace.md) | broken promise |
 | [Python: an exit by Ctrl-C skipped the flush](python-exit-by-ctrl-c-skipped-the-flush.md) | broken promise |
 | [Python: a forked child could not choose its temporary directory](python-fork-fixed-the-temporary-directory.md) | broken promise |
 | [Python: fsspec ignored `read_proxy`](python-fsspec-ignored-read-proxy.md) | broken promise |
@@ -423,8 +576,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A rebuild fills the drives, and checkpoints fail](rebuild-fills-the-drives.md) | broken promise |
 | [`catena remount` failed on a healthy mount](remount-dropped-while-it-looked-for-the-key.md) | broken promise |
 | [Removing the package kept etcd from starting](removing-the-package-kept-etcd-from-starting.md) | broken promise |
+| [A reorder could fail a write that was to be relayed](reorder-could-fail-a-relayed-write.md) | broken promise |
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |
 | [A restore did not list files that were already in doubt](restore-omitted-files-already-in-doubt.md) | broken promise |
+| [A drive that has been resynced still counts as an old copy](resynced-drive-still-counts-as-an-old-copy.md) | broken promise |
 | [An ordinary append through io_uring was refused](ring-append-was-refused.md) | broken promise |
 | [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
 | [A schedule deletes a snapshot after `--stop` has returned](schedule-deletes-a-snapshot-after-it-is-stopped.md) | broken promise |
@@ -436,6 +591,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
 | [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |
 | [A snapshot of many truncated files held up the whole volume's appends](snapshot-of-truncated-files-stalls-the-volume.md) | broken promise |
+| [A split read can end early when the mount's process is replaced](split-read-ends-early-at-a-takeover.md) | broken promise |
 | [A meta leader that stalled for a second began the wait for a dead host again](stalled-leader-restarted-every-silence.md) | broken promise |
 | [After an upgrade or a crash, asynchronous overwrites kept giving `EINTR`](successor-refused-overwrites.md) | broken promise |
 | [Python: reads failed while the read proxy was being terminated](terminated-read-proxy-fails-reads.md) | broken promise |
@@ -449,3 +605,4 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An asynchronous write gave `EIO` because it began where another ended](write-after-a-plain-write-gave-eio.md) | broken promise |
 | [Writes that returned during a shutdown were lost](writes-that-returned-during-a-shutdown-were-lost.md) | broken promise |
 | [A zeroed sector of the log cost the whole drive](zeroed-log-sector-cost-the-drive.md) | broken promise |
+| [A killed appender that had not been reaped made `catena remount` fail](zombie-appender-blocks-remounts.md) | broken promise |
