@@ -372,7 +372,7 @@ impl Core {
         let (lease_generation, &WriteBacks { applied, uncovered, are_overtaken, .. }) =
             (state.lease_generation, &state.write_backs);
         let rivals = |position| match applied + position < uncovered {
-            _ if are_overtaken => Rivals::LaterWrites,
+            _ if are_overtaken || self.bars_stores(inode.id) => Rivals::LaterWrites,
             true => Rivals::Stores,
             false => Rivals::None,
         };
