@@ -4,7 +4,19 @@ import os
 import time
 
 import pytest
-from harness import MIB, Lab, Mapping, attempt, eventually, expect, read_file, summary, wait_until, write_file
+from harness import (
+    MIB,
+    Lab,
+    Mapping,
+    attempt,
+    eventually,
+    expect,
+    known_issue,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
 from test_lost_locks import is_eio, partition
 from test_mapped_stores import opened
 
@@ -46,6 +58,19 @@ def test_a_dead_hosts_deleted_file_makes_room_when_room_is_needed(lab: Lab) -> N
     os.unlink(lab.path(1, "old"))
     outcome = attempt(write_file, lab.path(1, "new"), bytes(16 * MIB))
     expect(outcome is None, f"a write to the empty volume gives {outcome}")
+
+
+@known_issue("open-file-is-deleted-under-a-silent-host")
+def test_a_cut_off_hosts_open_file_outlasts_a_full_quota(lab: Lab) -> None:
+    lab.up()
+    lab.admin("quota", "--bytes", "24M")
+    write_file(lab.path(1, "old"), b"o" * 16 * MIB)
+    reader = os.open(lab.path(0, "old"), os.O_RDONLY)
+    with partition(lab):
+        os.unlink(lab.path(1, "old"))
+        attempt(write_file, lab.path(1, "new"), bytes(16 * MIB))
+    found = attempt(os.pread, reader, 1, 0)
+    expect(found == b"o", f"the open file gives {found!r}")
 
 
 @pytest.mark.parametrize("loss", ["silent writer", "dropped writes", "dropped stores"])
