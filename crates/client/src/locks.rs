@@ -40,7 +40,8 @@ impl Client {
         let (core, file) = (&self.core, self.core.handles.get(handle)?);
         core.has_used_locks.store(true, SeqCst);
         let granted_at = file.inode.state.lock().locks.granted_at(&lock);
-        let dropped_at = if self.may_give_up(handle, lock) { core.publish_stores()? } else { None };
+        let held_since = file.inode.state.lock().locks.held_since;
+        let dropped_at = if self.may_give_up(handle, lock) { core.publish_stores(held_since)? } else { None };
         if lock.kind != LockKind::Unlock {
             core.await_closes_of_lost_locks()?;
             core.announce_mapping(&file.inode, &lock)?;
@@ -328,8 +329,9 @@ impl PendingUnlocks {
     }
 
     pub fn finish(self, core: &Arc<Core>, inode: &Inode) {
+        let held_since = inode.state.lock().locks.held_since;
         // This fails only if the client has stopped, and then no unlock is sent either.
-        if !self.is_empty() && interrupt::shielded(|| core.publish_stores()).is_err() {
+        if !self.is_empty() && interrupt::shielded(|| core.publish_stores(held_since)).is_err() {
             return;
         }
         for (holder @ (family, owner), ranges) in self.0 {

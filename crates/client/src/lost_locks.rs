@@ -208,7 +208,7 @@ impl Core {
     pub fn forget_lost_lock(self: &Arc<Self>, handle: Handle) {
         if self.lost_locks.contains(handle) {
             // This fails only if the client has stopped.
-            let _ = interrupt::shielded(|| self.publish_stores());
+            let _ = interrupt::shielded(|| self.publish_stores(Moment::ZERO));
             self.lost_locks.table.lock().remove(&handle);
         }
     }

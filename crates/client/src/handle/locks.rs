@@ -80,6 +80,8 @@ pub(crate) struct HeldLocks {
     has_locked_a_part: bool,
     /// Counts the times that this client has gone from holding no lock to holding one.
     pub tenure: u64,
+    /// No lock that is held, or is being unlocked, was granted before this.
+    pub held_since: Moment,
     /// The holders whose files have been closed, until meta has dropped their locks.
     pub unlocking: Vec<Holder>,
     /// For each handle with locks: when a descriptor of it, which may have been the last, was closed.
@@ -284,6 +286,9 @@ impl HeldLocks {
 
     pub fn granted(&mut self, handle: Handle, lock: &Lock) {
         self.tenure += u64::from(!self.holds_any());
+        if !self.holds_any() && self.unlocking.is_empty() {
+            self.held_since = Moment::now();
+        }
         self.has_locked_a_part = self.has_locked_a_part()
             || (lock.kind == LockKind::Write && (lock.start, lock.end) != (0, u64::MAX));
         let holding = self.holding(lock);

@@ -29,6 +29,8 @@ pub(crate) struct Stores {
     pub is_mapped: bool,
     /// So many of its write-backs are durable, or recorded as dropped.
     durable_write_backs: u64,
+    /// When the latest write-back arrived.
+    pub written_back_at: Moment,
     /// The [tenure](crate::handle::locks::HeldLocks::tenure) in which meta was last told of the mapping.
     announced_in: Option<u64>,
     /// When the latest writes were dropped of which meta has been told.
@@ -81,13 +83,14 @@ impl Client {
 }
 
 impl Core {
-    /// Returns once every store so far is durable, or has been recorded as dropped. Gives the last time that a mapped file's were.
-    pub fn publish_stores(self: &Arc<Self>) -> Result<Option<Moment>> {
+    /// Returns once every store so far is seen by any host's next read, and those made `since` then are durable, unless they have been
+    /// recorded as dropped. Gives the last time that a mapped file's were.
+    pub fn publish_stores(self: &Arc<Self>, since: Moment) -> Result<Option<Moment>> {
         let writable = self.handles.all().into_iter().filter(|file| file.options.write);
         let mut latest_drop = None;
         for inode in BTreeMap::from_iter(writable.map(|file| (file.inode.id, file.inode.clone()))).values() {
             let state = &mut inode.state.lock();
-            self.sync_stores(inode, state)?;
+            self.sync_stores(inode, state, since)?;
             let dropped_at = state.errors.dropped_at().filter(|_| state.stores.is_mapped);
             let is_locked = state.locks.holds_any() || !state.locks.unlocking.is_empty();
             if is_locked && dropped_at > state.stores.reported_drop {
@@ -99,14 +102,18 @@ impl Core {
         Ok(latest_drop)
     }
 
-    fn sync_stores(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
+    fn sync_stores(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, since: Moment) -> Result<()> {
         if state.may_have_modified_pages()
             && !Guard::unlocked(state, || self.inodes.invalidator.write_back(inode.id))
         {
             Guard::unlocked(state, || self.drop_pages_of(|other| other.id == inode.id))?;
         }
+        if state.owner.is_none() || state.pages.are_staying {
+            inode.await_write_backs(state)?;
+        }
         let latest = state.write_backs.latest();
-        if state.stores.durable_write_backs < latest {
+        // Earlier stores may be waiting for a chain that is down, which must not hold up unrelated locks.
+        if state.stores.durable_write_backs < latest && state.stores.written_back_at >= since {
             inode.await_write_backs(state)?;
             // One that is still queued has not been answered, so the sync may miss it.
             let are_all_applied = state.write_backs.is_empty();
