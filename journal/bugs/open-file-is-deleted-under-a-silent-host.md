@@ -8,7 +8,7 @@
 
 **Cause.** Meta took an expired session's hold when the file lost its last link, and never told the session.
 
-**Fix.** The hold stays. Meta stores up to 4,096 of an expired session's files, so that a new leader keeps them too.
+**Fix.** The hold stays, and only a lease with unsynced writes is taken. Meta stores up to 4,096 of an expired session's files, so that a new leader keeps them too.
 
 **Cost.** Meta cannot tell which of a dead host's files were open. Those that are deleted keep their space for up to an hour, or until a call on their volume lacks room.
 

@@ -41,7 +41,8 @@ impl Client {
         core.has_used_locks.store(true, SeqCst);
         let granted_at = file.inode.state.lock().locks.granted_at(&lock);
         let held_since = file.inode.state.lock().locks.held_since;
-        let dropped_at = if self.may_give_up(handle, lock) { core.publish_stores(held_since)? } else { None };
+        let drops =
+            if self.may_give_up(handle, lock) { core.publish_stores(held_since)? } else { Vec::new() };
         if lock.kind != LockKind::Unlock {
             core.await_closes_of_lost_locks()?;
             core.announce_mapping(&file.inode, &lock)?;
@@ -52,7 +53,9 @@ impl Client {
                 PendingUnlocks::of_failed_request(&file.inode, &lock).finish(core, &file.inode);
             }
         })?;
-        if lock.kind == LockKind::Unlock && dropped_at > Some(granted_at) {
+        let is_callers =
+            |&(inode, at): &(InodeId, Moment)| at > granted_at && crate::lost_locks::may_caller_map(inode);
+        if lock.kind == LockKind::Unlock && drops.iter().any(is_callers) {
             return Err(Error::io(
                 "the lock has been released, but stores to a mapping were lost while it was held",
             ));

@@ -9,7 +9,7 @@
 //! While the session of an exclusive lock has run out, its holders' changes wait, whichever volume they are for.
 //!
 //! A call can wait through a whole partition, so it is checked after each wait for a lease or for meta. The thread that serves it
-//! knows its [`Caller`] for that, as it knows its [interrupt](crate::interrupt).
+//! knows its [`Caller`] for that, as it knows its [interrupt].
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
@@ -35,11 +35,14 @@ pub struct Caller {
     pub user: u32,
 }
 
-/// Looks at this host's processes. It may be slow, since it is asked only while a lock is lost or in doubt. `None` means that it
+/// Looks at this host's processes. It may be slow, since it is asked only after a loss, or while a lock is in doubt. `None` means that it
 /// cannot tell.
 pub trait Inspector: Send + Sync {
     /// The handles of the caller's descriptors for `inode`.
     fn handles_of(&self, caller: Caller, inode: InodeId) -> Option<Vec<Handle>>;
+
+    /// The files that the caller has mapped, or has open for writing.
+    fn files_of(&self, caller: Caller) -> Option<HashSet<InodeId>>;
 
     /// The files that the processes with this handle have mapped, or have open for writing.
     fn files_of_holders(&self, inode: InodeId, handle: Handle) -> Option<HashSet<InodeId>>;
@@ -151,6 +154,13 @@ impl Change {
 /// Fails if this thread's caller has lost an exclusive lock. No inode may be locked.
 pub(crate) fn check_caller() -> Result<()> {
     Change::current().map_or(Ok(()), |change| change.check())
+}
+
+/// Whether stores to the file may be those of this thread's caller. No inode may be locked.
+pub(crate) fn may_caller_map(inode: InodeId) -> bool {
+    let files =
+        Change::current().and_then(|change| change.core.lost_locks.inspector.get()?.files_of(change.caller));
+    files.is_none_or(|files| files.contains(&inode))
 }
 
 /// As [`check_caller`]. Returns whether it has had to unlock the state, after which the lease must be checked again.

@@ -84,10 +84,10 @@ impl Client {
 
 impl Core {
     /// Returns once every store so far is seen by any host's next read, and those made `since` then are durable, unless they have been
-    /// recorded as dropped. Gives the last time that a mapped file's were.
-    pub fn publish_stores(self: &Arc<Self>, since: Moment) -> Result<Option<Moment>> {
+    /// recorded as dropped. Gives each mapped file that has had any dropped, with the last time.
+    pub fn publish_stores(self: &Arc<Self>, since: Moment) -> Result<Vec<(InodeId, Moment)>> {
         let writable = self.handles.all().into_iter().filter(|file| file.options.write);
-        let mut latest_drop = None;
+        let mut drops = Vec::new();
         for inode in BTreeMap::from_iter(writable.map(|file| (file.inode.id, file.inode.clone()))).values() {
             let state = &mut inode.state.lock();
             self.sync_stores(inode, state, since)?;
@@ -97,9 +97,9 @@ impl Core {
                 Guard::unlocked(state, || self.report_mapping(inode, true))?;
                 state.stores.reported_drop = dropped_at;
             }
-            latest_drop = latest_drop.max(dropped_at);
+            drops.extend(dropped_at.map(|at| (inode.id, at)));
         }
-        Ok(latest_drop)
+        Ok(drops)
     }
 
     fn sync_stores(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, since: Moment) -> Result<()> {

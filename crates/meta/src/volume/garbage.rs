@@ -248,6 +248,12 @@ impl Volume {
             if self.tree.is_expired(client) && self.tree.file(inode).is_err() {
                 self.evict(inode, client);
             } else if self.tree.is_expired(client) {
+                // A removal counts as a use of the file. Otherwise a dead host's unsynced chunks would stay for an hour.
+                if self.tree.writers.contains(&(inode, client))
+                    && self.may_have_unsynced_writes(inode, client)
+                {
+                    self.take_mode(inode, client, true);
+                }
                 self.cleanup.kept_for_expired.insert(inode);
             } else {
                 self.tell_unlinked(inode, client);

@@ -53,10 +53,11 @@ fn needs_no_caller(request: &Request) -> Result<bool> {
     })
 }
 
-/// Whether a program asks for a change, or for a page that it could store to.
+/// Whether a program asks for a change, a lock, or a page that it could store to.
 pub(super) fn may_lead_to_change(request: &Request) -> Result<bool> {
     match request.header.opcode {
         READ => Ok(request.arguments.clone().take::<TransferIn>()?.transfer_flags & READ_LOCKOWNER == 0),
+        SETLK | SETLKW => Ok(true),
         _ => is_change(request),
     }
 }

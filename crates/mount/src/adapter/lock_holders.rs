@@ -18,6 +18,12 @@ impl Inspector for ProcInspector {
         Some(handles.into_iter().map(Handle).collect())
     }
 
+    fn files_of(&self, Caller { thread, user }: Caller) -> Option<HashSet<InodeId>> {
+        let request = InHeader { pid: thread, uid: user, ..InHeader::default() };
+        let files = self.0.run(request, move || processes::mappable_files(thread).ok())?;
+        Some(files.into_iter().map(InodeId).collect())
+    }
+
     fn files_of_holders(&self, inode: InodeId, handle: Handle) -> Option<HashSet<InodeId>> {
         self.0.run_for(0, move || {
             let mut files = HashSet::new();
