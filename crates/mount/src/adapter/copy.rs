@@ -7,9 +7,12 @@ use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, InHeader, TransferIn, WriteOut};
 use crate::fuse::caller;
+use crate::kernel::file::KernelFile;
+use crate::kernel::refusals::CopyId;
 use crate::kernel::sizes::Shown;
 use crate::memory::Memory;
 use crate::split::Part;
+use crate::split::callers::max_file_bytes;
 use crate::split::steps::{CHUNK, StepReader, steps};
 
 /// A longer copy is answered short, so that its caller gets to see signals and to show progress.
@@ -57,7 +60,8 @@ impl Adapter {
             let step = self.read_step(Part { header, transfer: piece }, &mut source, call, memory).and_then(
                 |filled| {
                     let buffer = &filled.joined();
-                    let buffer = &buffer[..self.length_to_copy(header, request, copied, buffer.len())?];
+                    let buffer =
+                        &buffer[..self.length_to_copy(node, header, request, copied, buffer.len())?];
                     let write = || self.client.write(Handle(request.target), step.start, buffer).errno();
                     let changed = self.files.exposed_by(request.target_node, step.clone());
                     let write = || self.files.change_bytes(target, request.target_node, changed, write);
@@ -90,6 +94,7 @@ impl Adapter {
     /// that write. So the copy ends before that chunk, or fails if it began there. The size has been raised for the next call.
     fn length_to_copy(
         &self,
+        node: u64,
         header: InHeader,
         request: CopyFileRangeIn,
         copied: u64,
@@ -100,14 +105,21 @@ impl Adapter {
         let before_last_chunk = (end / CHUNK * CHUNK).saturating_sub(offset) as usize;
         // A chunk is fetched whole, with the first of its bytes.
         let has_fetched_last = before_last_chunk < length && (copied == 0 || offset <= end / CHUNK * CHUNK);
-        let asked_for = move || caller::arguments(header.pid, libc::SYS_copy_file_range)?.get(4).copied();
+        let id = |file: &KernelFile| CopyId { thread: header.pid, end, epoch: file.size.epoch() };
         if !has_fetched_last
             || !self.client.may_be_inside_a_write(source, end).errno()?
-            || self.inspections.run(header, asked_for) == Some(request.length)
+            || self.files.look(node, |file| file.refusals.has_copy(id(file))) == Some(true)
+            || self.inspections.run(header, move || has_callers_length(header.pid, request)) == Some(true)
         {
             return Ok(length);
         }
         self.sizes.show_read(source, end + 1, || ())?;
+        self.files.change(node, |file| {
+            let copy = id(file);
+            if !file.size.may_miss(Shown::Size(end + 1)) {
+                file.refusals.add_copy(copy);
+            }
+        });
         if copied == 0 && before_last_chunk == 0 { Err(AMBIGUOUS) } else { Ok(before_last_chunk) }
     }
 
@@ -118,4 +130,13 @@ impl Adapter {
             !self.files.nodes_with_pages(target).is_empty() && self.client.has_writable_follower(target);
         if may_have_stores { Err(Errno::OPNOTSUPP) } else { Ok(()) }
     }
+}
+
+/// Whether the caller asked for just this length, or its `RLIMIT_FSIZE` allows no more.
+fn has_callers_length(thread: u32, request: CopyFileRangeIn) -> Option<bool> {
+    let [.., length, _flags] = caller::arguments(thread, libc::SYS_copy_file_range)?;
+    Some(
+        length == request.length
+            || max_file_bytes(thread)?.checked_sub(request.target_offset)? == request.length,
+    )
 }

@@ -298,11 +298,10 @@ fn poll_system_call(
 }
 
 /// The arguments of the thread's system call, if it is seen to be in the call with this `number`. As [`system_call`], this waits.
-pub fn arguments(thread: u32, number: libc::c_long) -> Option<Vec<u64>> {
+pub fn arguments(thread: u32, number: libc::c_long) -> Option<[u64; 6]> {
     system_call(thread)?;
-    let line = read(thread, "syscall").ok()?;
-    let words = line.strip_prefix(&format!("{number} "))?.split_whitespace();
-    words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()).collect()
+    let call = RawCall::parse(&read(thread, "syscall").ok()?)?.to_native(thread);
+    (call.number == number).then_some(call.arguments)
 }
 
 /// Whether the thread is seen to have its process to itself.

@@ -65,11 +65,20 @@ pub struct WriteId {
     pub hash: u64,
 }
 
-/// The refused writes of one FUSE node.
+/// A copy's thread, where it ends in its source, and the source's [epoch](super::sizes::RememberedSize::epoch).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct CopyId {
+    pub thread: u32,
+    pub end: u64,
+    pub epoch: u64,
+}
+
+/// The refused writes and copies of one FUSE node.
 #[derive(Default)]
 pub struct Refusals {
     /// The oldest first.
     writes: Vec<WriteId>,
+    copies: Vec<CopyId>,
     pub invented_size: Option<u64>,
 }
 
@@ -77,6 +86,17 @@ impl Refusals {
     pub fn add(&mut self, write: WriteId) {
         self.writes.drain(..(self.writes.len() + 1).saturating_sub(MAX_REFUSALS));
         self.writes.push(write);
+    }
+
+    /// Call once the kernel's size is past the copy's end. It stays so for the rest of the epoch.
+    pub fn add_copy(&mut self, copy: CopyId) {
+        self.copies.drain(..(self.copies.len() + 1).saturating_sub(MAX_REFUSALS));
+        self.copies.push(copy);
+    }
+
+    /// If so, it was not the kernel's size that gave this copy its end.
+    pub fn has_copy(&self, copy: CopyId) -> bool {
+        self.copies.contains(&copy)
     }
 
     /// Forgets the refusal that `write` repeats, if any.

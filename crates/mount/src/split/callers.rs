@@ -329,7 +329,7 @@ fn fit(
 }
 
 /// The kernel ends a write at its caller's `RLIMIT_FSIZE`.
-fn max_file_bytes(thread: u32) -> Option<u64> {
+pub fn max_file_bytes(thread: u32) -> Option<u64> {
     let limits = open_proc(thread, "limits").and_then(io::read_to_string).ok()?;
     Some(limits.split_once("Max file size")?.1.split_whitespace().next()?.parse().unwrap_or(u64::MAX))
 }
