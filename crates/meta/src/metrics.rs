@@ -54,7 +54,6 @@ impl Metrics {
         let kind = match call.operation {
             Lock { .. }
             | TestLock { .. }
-            | ReportMapping { .. }
             | Release
             | ReportSize { .. }
             | ConfirmLocks { .. }
@@ -73,8 +72,6 @@ impl Metrics {
             | List { .. }
             | ListViews { .. }
             | CheckNames { .. }
-            | CheckLosses { .. }
-            | ListLosses { .. }
             | GetXattr { .. }
             | ListXattrs { .. } => 0,
             Commit(_)

@@ -207,9 +207,6 @@ pub enum Error {
         "this host and another both have unsynced stores to mappings of the file; call msync, and try again"
     )]
     StoresInTheWay,
-    /// Stores have been lost from a file that programs use as shared memory.
-    #[error("stores to a mapped file were lost; every process that has a lock on that file must close it")]
-    StoresLost,
 }
 
 impl Error {
@@ -250,7 +247,6 @@ impl Error {
             | Self::Withdrawn
             | Self::Unfinished
             | Self::DroppedWrites
-            | Self::StoresLost
             | Self::Damaged => libc::EIO,
         }
     }
