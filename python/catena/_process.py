@@ -7,7 +7,6 @@ alone, and loads a second copy of the library, whose every static is new.
 Nothing here takes a lock that was made before the fork.
 """
 
-import _signal  # type: ignore[import-not-found]
 import importlib.machinery
 import importlib.util
 import itertools
@@ -132,14 +131,3 @@ def _leave_and_exit(status: int, exit: Callable[[int], NoReturn] = os._exit) -> 
 
 # Every forked worker ends with `os._exit`, which runs no handlers. Its leases would block others for 10 s.
 os._exit = _leave_and_exit
-
-
-def _set_handler(number: int, handler: object, set_handler: Callable[..., object] = _signal.signal) -> object:
-    displaced = set_handler(number, handler)
-    for module in (_native, *_successors.values()):
-        module.claim_sigterm()
-    return displaced
-
-
-# `signal.signal` calls this. A program that restores SIGTERM's default may never write again.
-_signal.signal = _set_handler

@@ -30,8 +30,6 @@ mod _native {
     use crate::process::{is_inherited, leave};
     #[pymodule_export]
     use crate::session::{Session, serve_proxy};
-    #[pymodule_export]
-    use crate::sigterm::claim;
 
     #[pymodule_init]
     fn start(python: pyo3::Python<'_>) -> pyo3::PyResult<()> {

@@ -49,9 +49,8 @@ pub fn watch() {
     }
 }
 
-/// Call before each write, and after `signal.signal`. Python does not know of our handler, so a program that removes one of
-/// its own puts back the default.
-#[pyfunction(name = "claim_sigterm")]
+/// Call before each write. Python does not know of our handler, so a program that removes one of its own puts back the
+/// default.
 pub fn claim() {
     let is_needed = !process::is_inherited() && !IS_FATAL.load(SeqCst);
     let Some(&(_, owner)) = TERMINATOR.get().filter(|_| is_needed) else { return };

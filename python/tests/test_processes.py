@@ -178,11 +178,6 @@ ENDINGS = {
         "file.write(b'!'); os.kill(os.getpid(), signal.SIGTERM); input()",
         -signal.SIGTERM,
     ),
-    "SIGTERM after a handler has come and gone since the last write": (
-        "file.write(b'!'); signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))\n"
-        "os.kill(os.getpid(), signal.SIGTERM); input()",
-        -signal.SIGTERM,
-    ),
     "Ctrl-C": (
         "import threading; file.write(b'!')\n"
         "threading.Thread(target=lambda kept=file: threading.Event().wait(), daemon=True).start()\n"
