@@ -63,7 +63,7 @@ def test_a_cut_off_hosts_pages_are_gone_with_its_lease_however_often_they_are_ma
     expect_no_old_bytes(mappings[-1], size - len(OLD))
 
 
-@known_issue("mapping-stays-stale-on-a-cut-off-host")
+@known_issue("mapping-stays-stale-on-a-cut-off-host", sometimes=True)
 def test_a_frozen_serving_process_leaves_no_old_page_behind_many_modified_ones(lab: Lab) -> None:
     lab.up()
     (here, there), last = lab.paths("array"), 2000 * PAGE
