@@ -36,4 +36,7 @@ Without the limits, the test's stacks showed four more causes:
 **What remains.** If one host stores, writes and truncates while another truncates, a call can still take seconds: 8.6 and 9.9 s in 2 runs of 20, with five labs on three cores. Those two were not traced.
 The last stalls that were traced showed no cycle, but a page read that kept losing its lease.
 
+The test with stores also fails outright in about one run of a hundred: 5 of 480, with three labs on each core, and once on two idle cores, where a call had not returned after 90 s.
+No stacks were caught, and 0.2.0 has not been compared.
+
 **Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` must pass without stores. With them it may fail.

@@ -34,3 +34,28 @@ def test_a_read_into_memory_that_cannot_be_filled_ends(lab: Lab) -> None:
     lab.up()
     write_file(lab.path(0, "shard"), b"x" * 16 * MIB)
     expect(attempt(read, seconds=15) is not HUNG, "the read has not returned")
+
+
+@known_issue("restored-handler-loses-writes-at-sigterm")
+def test_sigterm_saves_a_write_from_before_its_default_was_restored(lab: Lab) -> None:
+    lab.up()
+    program = (
+        "import catena, signal; file = catena.Client().open('/log', 'wb'); file.write(b'line')\n"
+        "signal.signal(signal.SIGTERM, signal.SIG_DFL); signal.raise_signal(signal.SIGTERM)"
+    )
+    assert lab.spawn_python(program).has_ended(60)
+    found = attempt(lab.path(0, "log").read_bytes)
+    expect(found == b"line", f"the log has {found}")
+
+
+@known_issue("package-has-gaps-around-signals-and-transactions")
+def test_a_transaction_fails_if_a_pwrite_to_its_file_has(lab: Lab) -> None:
+    def replace() -> None:
+        with system.transaction:
+            assert isinstance(attempt(system.open("/file", "wb").pwrite, b"new", (1 << 63) - 1), OSError)
+
+    lab.up()
+    write_file(lab.path(0, "file"), b"old")
+    system = lab.package().CatenaFileSystem()
+    attempt(replace)
+    expect(lab.path(0, "file").read_bytes() == b"old", "an empty file was committed")

@@ -396,8 +396,10 @@ def test_long_appends_stay_whole_however_long_another_host_waits(lab):
     appends = in_thread(lambda: [os.write(large, bytes([number]) * length) for number in range(1, 5)])
     assert not appends.has_ended(1)
     # A recall used to wait for only 5 s.
-    assert not in_thread(os.write, small, b"\0").has_ended(6)
+    rival = in_thread(os.write, small, b"\0")
+    assert not appends.has_ended(6)
     lab.each("resume", *lab.servers())
+    assert rival.result() == 1
     while not appends.has_ended():
         os.write(small, b"\0")
     assert appends.result() == [length] * 4
