@@ -13,3 +13,4 @@
 **Cost.** Such a drive reads all its data once.
 
 **Test.** `test_a_damaged_list_of_lost_chunks_does_not_cost_the_only_good_copy` in `testing/regressions/test_damaged_drives.py`.
+Its first form failed once in CI, although the block was repaired 50 ms later. It took a reported size of zero for the discard, and read before the manager had heard from the returning server.

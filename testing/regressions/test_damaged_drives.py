@@ -1,6 +1,7 @@
 """A damaged drive serves only what it can verify, and is kept until others have all its data."""
 
 import os
+from typing import Any
 
 import pytest
 from harness import (
@@ -97,10 +98,17 @@ def test_a_damaged_drive_is_kept_while_it_has_the_only_good_copy_of_a_block(lab:
 
 @pytest.mark.parametrize("harm", ["corrupt", "missing"])
 def test_a_damaged_list_of_lost_chunks_does_not_cost_the_only_good_copy(lab: Lab, harm: str) -> None:
+    def reported() -> dict[str, Any]:
+        return next(it for it in lab.status()["servers"] if it["name"] == former)
+
+    def stored_bytes() -> int:
+        return reported()["targets"][0]["stored_bytes"]
+
     lab.up("--flag=manager=--rebuild-after-seconds=1", servers=4, cache_mib=0)
     here, there = lab.paths("file")
     write_file(here, data := os.urandom(100_000))
     former = lab.members("file")[0]
+    wait_until(stored_bytes, "it has reported its copy")
     lab.kill(former)
     wait_until(lambda: former not in lab.members("file"), "it has left the chain")
     assert lab.becomes_healthy()
@@ -118,11 +126,7 @@ def test_a_damaged_list_of_lost_chunks_does_not_cost_the_only_good_copy(lab: Lab
     lab.each("start", *members)
     assert lab.becomes_healthy()
     lab.do("start", former)
-
-    def stored_bytes() -> int:
-        (server,) = (it for it in lab.status()["servers"] if it["name"] == former)
-        return server["targets"][0]["stored_bytes"]
-
+    wait_until(lambda: reported()["up"], "the manager has heard from it again")
     eventually(lambda: not stored_bytes() or former in lab.members("file"), 30)
     found = attempt(read_file, there)
     expect(found == data, f"once the former member has given up its copy, the file reads {summary(found)}")

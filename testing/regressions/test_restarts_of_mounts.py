@@ -174,6 +174,7 @@ def test_asynchronous_overwrites_succeed_across_remounts(lab: Lab) -> None:
     for _ in range(20):
         lab.catena("remount", lab.path(0))
         failures = eventually(lambda: [it.outcome() for it in writers if it.has_ended()], 0.3)
+        assert all(isinstance(it, InterruptedError) for it in failures), failures
         expect(not failures, f"an overwrite gives {failures[:1]}")
 
 
