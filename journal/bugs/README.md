@@ -7,17 +7,21 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [`abandon` erases chains that its listing had not shown](abandon-erases-chains-that-it-did-not-list.md) | lost data |
 | [Meta believes a chain in doubt that says it has no such chunk](absent-chunk-is-believed-in-a-doubt.md) | lost data |
 | [A lock's former holder, or a silent host, can cost other hosts their data](former-lock-holder-can-overwrite-the-next.md) | lost data |
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [A write of over 16 MiB that extends a file can overwrite another host's append](long-write-overwrites-a-later-append.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
 | [A neighbour's lock lets a program that has lost its own lock truncate the file](neighbours-lock-admits-a-late-truncate.md) | lost data |
+| [An old meta leader deleted the chunks of restored files](old-leader-deleted-restored-files.md) | lost data |
 | [The Python package can still publish part of a file](package-has-gaps-around-signals-and-transactions.md) | lost data |
 | [After a restore, a file that was replaced by rename has lost both its versions](restore-loses-a-file-replaced-by-rename.md) | lost data |
+| [A restore replaced a running volume if the manager restarted](restore-replaced-a-running-volume.md) | lost data |
 | [SIGTERM loses writes after a program has restored its default](restored-handler-loses-writes-at-sigterm.md) | lost data |
 | [A chain that resumes from an older copy loses a fence, and the fenced write lands](rollback-loses-a-fence.md) | lost data |
 | [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
+| [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
 | [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
 | [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
@@ -29,6 +33,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [`link` of an existing file gives `ENOENT` beside appends and `stat` calls](link-of-a-growing-file-gives-enoent.md) | wrong answer |
+| [The lists of damaged files can name intact ones](lists-of-damaged-files-name-intact-ones.md) | wrong answer |
 | [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
 | [`getcwd` gives `ENOENT` after a rename on its own host](own-rename-beside-a-lookup-breaks-getcwd.md) | wrong answer |
 | [A writer tells the chain an outdated size, which hides a lost append or a filled gap](owner-names-the-size-at-its-grant.md) | wrong answer |
@@ -38,6 +43,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
 | [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
+| [A flipped bit on one member of etcd changes metadata silently](stored-metadata-has-no-checksum.md) | wrong answer |
 | [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
 | [A write lands after a restore has surveyed the chunks](write-lands-after-a-restores-survey.md) | wrong answer |
 | [One client can claim every volume's room](client-can-claim-all-the-room.md) | security |
@@ -46,6 +52,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A directory's snapshots are listed without read permission](snapshots-are-listed-without-read-permission.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [An asynchronous overwrite, a truncate and a page fault hang a file](asynchronous-write-truncate-and-fault-deadlock.md) | hang or crash |
+| [One witness with a damaged record stops a volume](damaged-witness-stops-a-volume.md) | hang or crash |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks the directory that it is grafted in](down-volume-blocks-its-parent-directory.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
@@ -53,6 +60,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A large failure can abort every manager in turn](large-batch-aborts-each-manager.md) | hang or crash |
 | [After a restore, a manager on the old etcd is not refused](manager-on-the-old-store-leads-for-ever.md) | hang or crash |
 | [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
+| [`mmap` on a mount deadlocks with the same process's Python client](mmap-deadlocks-with-the-package.md) | hang or crash |
 | [A mount ends if its serving process is killed while its credentials are expired](mount-ends-if-killed-with-expired-credentials.md) | hang or crash |
 | [A mount hangs if its log does not drain](mount-hangs-behind-its-log.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
@@ -60,8 +68,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A read into shared memory that is full never returns](read-into-full-shared-memory-never-returns.md) | hang or crash |
 | [A remount succeeds although the new process cannot serve](replacement-is-not-checked-before-it-serves.md) | hang or crash |
 | [A passing error at boot stops a server for good](server-stays-down-after-a-late-address.md) | hang or crash |
+| [A server's death kills a Python job that does not ignore `SIGPIPE`](sigpipe-kills-a-job-when-a-server-dies.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
+| [A backup replaces the symbolic link or FIFO that it is sent to](backup-replaces-a-link.md) | broken promise |
 | [A crash during `open` leaves the file busy](crash-during-open-leaves-a-handle.md) | broken promise |
 | [A mount that crashes while the managers are down loses its locks](crash-without-managers-loses-locks.md) | broken promise |
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
@@ -71,10 +81,13 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead host's slices keep their room](dead-hosts-slices-keep-their-room.md) | broken promise |
 | [`catena doctor` passes revoked credentials](doctor-passes-revoked-credentials.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
+| [A drain counts dead drives as failure domains](drain-counts-dead-drives.md) | broken promise |
 | [A corrupt staged write is dropped with no alert](dropped-orphan-raises-no-alert.md) | broken promise |
 | [A snapshot from before a loss is in doubt](early-snapshot-is-needlessly-in-doubt.md) | broken promise |
+| [etcd is refused after its recovery from a current member that had crashed](etcd-recovered-from-a-crashed-member-is-refused.md) | broken promise |
 | [A meta failover forgets the promised room](failover-forgets-promised-room.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
+| [Adding another cluster's drive takes the server out of service](foreign-drive-takes-its-server-out.md) | broken promise |
 | [`fsck` misses a snapshot's file that has lost its end](fsck-misses-a-lost-end-in-a-snapshot.md) | broken promise |
 | [A graft is renamed with its parent](graft-moves-with-its-parent.md) | broken promise |
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
@@ -90,6 +103,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
 | [A second restore from one backup puts unchanged files in doubt](repeated-restore-puts-unchanged-files-in-doubt.md) | broken promise |
+| [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A scheduled snapshot drops a cut-off host's stores to a file that was once truncated](schedule-drops-stores-to-a-truncated-file.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
 | [Writes to a shared file take the room that was promised to other writers](shared-writes-take-promised-room.md) | broken promise |
@@ -100,6 +114,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The status is healthy with a dead etcd member](status-misses-a-dead-etcd-member.md) | broken promise |
 | [The status is healthy with all of a chain's copies in one failure domain](status-misses-copies-in-one-domain.md) | broken promise |
 | [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
+| [`restore table` undoes `abandon` and `drain`](table-restore-undoes-abandon-and-drain.md) | broken promise |
+| [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
 | [A truncated file is needlessly in doubt](truncated-file-is-needlessly-in-doubt.md) | broken promise |
 | [Two volumes preallocate the same room](two-volumes-preallocate-the-same-room.md) | broken promise |
 | [A volume that was started by mistake stops all backups](unused-volume-stops-backups.md) | broken promise |

@@ -1,0 +1,13 @@
+# A restore replaced a running volume if the manager restarted
+
+**Status:** open. **Kind:** lost data. **Area:** metadata and backups.
+
+**How it showed.** `catena restore volume` into a new store must refuse while the volume's meta server runs. The manager restarted meanwhile, and the restore went on. The meta server exited, and the files that it had confirmed since the backup were gone.
+
+**Found by.** An independent reading of the code against the promises, and then a test on a lab.
+
+**Cause.** The restore took one empty list of meta servers as proof that none ran. That list is in the manager's memory, and is empty when a term begins.
+
+**Fix.** None yet. The list should count only once one manager's term has lasted for a session lease.
+
+**Test.** `test_a_restart_of_the_manager_does_not_let_a_restore_replace_a_running_volume` in `testing/regressions/test_outdated_metas.py`.
