@@ -40,7 +40,6 @@ def write_and_sync(file: int, data: bytes) -> None:
     os.fsync(file)
 
 
-@known_issue("absent-chunk-is-believed-in-a-doubt")
 def test_a_failed_append_does_not_destroy_a_frozen_chunk_whose_drives_return(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("tree/log")
@@ -62,7 +61,6 @@ def test_a_failed_append_does_not_destroy_a_frozen_chunk_whose_drives_return(lab
     expect(is_back, "the synced bytes are gone, although no drive has lost them")
 
 
-@known_issue("absent-chunk-is-believed-in-a-doubt")
 def test_a_dead_hosts_closed_small_file_is_not_emptied_by_an_older_copy(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("file")
@@ -78,7 +76,6 @@ def test_a_dead_hosts_closed_small_file_is_not_emptied_by_an_older_copy(lab: Lab
     expect_contents_or_error(there, NEW)
 
 
-@known_issue("absent-chunk-is-believed-in-a-doubt")
 def test_bytes_that_were_truncated_during_a_doubt_do_not_return_with_the_merge(lab: Lab) -> None:
     lab.up(cache_mib=0)
     (here, there), wanted = lab.paths("file"), NEW

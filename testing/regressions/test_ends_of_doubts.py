@@ -83,8 +83,6 @@ def test_the_older_copy_stays_in_doubt_if_the_newer_one_dies_during_the_merge(la
     expect(not (count := eventually(count_old_files, 8)), f"{count} files are old after the server's return")
 
 
-# The read is made again if the merge outlasts the reader's lease.
-@known_issue("read-races-the-end-of-a-doubt", sometimes=True)
 def test_a_verdict_from_after_the_merge_does_not_clear_bytes_that_were_read_before_it(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")

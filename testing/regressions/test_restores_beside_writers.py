@@ -121,7 +121,6 @@ def test_a_file_that_was_replaced_by_rename_since_the_backup_keeps_one_of_its_ve
     expect(found in (old, LATER), f"the file reads {summary(found)}")
 
 
-@known_issue("cleared-chain-outlives-a-restore")
 def test_a_file_that_a_restore_lists_gives_an_error_on_a_host_that_had_found_its_chain_clear(
     lab: Lab,
 ) -> None:

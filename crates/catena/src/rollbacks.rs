@@ -17,7 +17,7 @@ pub fn await_volume(cluster: &Cluster, chunks: &ChunkClient, volume: VolumeId) -
     }
     let meta = cluster.meta(&cluster.status()?, volume.0.into())?;
     for (chain, version) in chains {
-        let request = Request::Judge(DoubtQuery { chain, version, chunk: ChunkId::fence_of(volume.root()) });
+        let request = Request::Judge(DoubtQuery::new(chain, version, ChunkId::fence_of(volume.root())));
         let deadline = Instant::now() + TIMEOUT;
         while meta.call_blocking(&request, TIMEOUT / 4, deadline)? == Err(Error::Busy) {
             ensure!(Instant::now() < deadline, "its meta server gets no answer from a manager");

@@ -3,12 +3,16 @@
 //! A chain's version shows whether it has been [rolled back](ChainVersion::last_rollback). If it has not, or the chunk was
 //! written since, nothing is asked. Otherwise only the chunk's volume knows whether the chain may lack a write to it.
 //!
-//! Invariant: no write to a chunk in doubt is sent, unless it replaces the whole chunk. So a chunk that was written after a
-//! rollback has nothing in doubt from that rollback.
+//! Invariants:
+//! - No write to a chunk in doubt is sent, unless it replaces the whole chunk. So a chunk that was written after a rollback
+//!   has nothing in doubt from that rollback.
+//! - No read or partial write reports a chunk in doubt as absent. The copies that are away may have it.
+//! - A verdict covers no read from an earlier version of the chain than it was given for. A merge may lie in between.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
-use catena_types::{Chain, ChainId, ChainVersion, ChunkId, Operation};
+use catena_types::{Chain, ChainId, ChainVersion, ChunkId, Era, Operation};
 use catena_wire::meta::{DoubtQuery, Verdict, VolumeId};
 
 use crate::deadline::Backoff;
@@ -16,11 +20,15 @@ use crate::write::Change;
 use crate::{ChunkClient, Deadline, Error, Outcome, Piece, Shared, read};
 
 const MAX_CLEARED: usize = 1 << 17;
+const PAUSE_WHEN_OUTDATED: Duration = Duration::from_millis(50);
 
 /// A way to ask a chunk's volume.
 pub trait Arbiter {
     /// Makes one attempt, for as long as `is_wanted`. `None` means that the caller may retry.
     fn judge(&self, query: DoubtQuery, is_wanted: &dyn Fn() -> bool) -> Option<Verdict>;
+
+    /// The latest era in which the volume is known to be. A restore may reopen doubts, so it ends every verdict.
+    fn era(&self, volume: VolumeId) -> Era;
 }
 
 /// What a verdict has cleared on one chain.
@@ -30,8 +38,8 @@ pub enum Subject {
     Chunk(ChunkId),
 }
 
-/// The rollback after which each subject was found clear.
-pub type Cleared = HashMap<(ChainId, Subject), ChainVersion>;
+/// The version of the chain for which each subject was found clear. That holds until the chain's next rollback.
+pub type Cleared = HashMap<(ChainId, Subject), (Era, ChainVersion)>;
 
 impl ChunkClient {
     /// The chains that have ever been rolled back, each with its latest known version.
@@ -40,53 +48,78 @@ impl ChunkClient {
     }
 }
 
-/// Fails with [`Error::InDoubt`] unless the caller may use what it has just read.
-pub fn check_read(
+/// Calls `fetch` until it has read the pieces from chain versions that the verdicts cover. Fails with [`Error::InDoubt`]
+/// unless the caller may use all of them.
+pub fn checked_read<'a, Outcomes: AsRef<[Outcome]>>(
     shared: &Shared,
-    piece: &Piece<'_>,
-    outcome: Outcome,
+    pieces: &mut [Piece<'a>],
     deadline: Deadline<'_>,
-) -> Result<(), Error> {
-    let &Piece { chain, chunk, offset, .. } = piece;
-    let Some(version) = shared.table.view().rolled_back.get(&chain).copied() else { return Ok(()) };
-    let Outcome::Filled { version: written, bytes, chunk_length } = outcome else { return Ok(()) };
-    if Some(written.chain) < version.last_rollback()
-        && let verdict @ Verdict::InDoubt { length, .. } =
-            verdict(shared, DoubtQuery { chain, version, chunk }, deadline)?
-        && verdict.doubts(written.chain, chunk_length)
-        && (bytes > 0 || offset < length)
-    {
-        return Err(Error::InDoubt { chain, chunk });
+    fetch: impl Fn(&mut [Piece<'a>]) -> Result<Outcomes, Error>,
+) -> Result<Outcomes, Error> {
+    'again: loop {
+        let before = rolled_back_versions(shared, pieces);
+        let outcomes = fetch(pieces)?;
+        let after = rolled_back_versions(shared, pieces);
+        for (&Piece { chain, chunk, offset, .. }, &outcome) in pieces.iter().zip(outcomes.as_ref()) {
+            let Some(&version) = after.get(&chain) else { continue };
+            let Some((written, stored)) = age_and_length(outcome) else { continue };
+            if Some(written) >= version.last_rollback() {
+                continue;
+            } else if before.get(&chain) != Some(&version) {
+                continue 'again;
+            }
+            match verdict(shared, DoubtQuery::new(chain, version, chunk), deadline)? {
+                Verdict::Outdated => {
+                    let known = shared.table.wait_for_chain(chain, deadline)?;
+                    shared.table.pause(&known, PAUSE_WHEN_OUTDATED, deadline)?;
+                    continue 'again;
+                }
+                verdict @ Verdict::InDoubt { length, .. }
+                    if verdict.doubts(written, stored) && offset < length.max(stored) =>
+                {
+                    return Err(Error::InDoubt { chain, chunk });
+                }
+                _ => {}
+            }
+        }
+        return Ok(outcomes);
     }
-    Ok(())
 }
 
-/// Fails with [`Error::InDoubt`] unless the change may be sent to this version of its chain.
-pub fn check_write(
+fn rolled_back_versions(shared: &Shared, pieces: &[Piece<'_>]) -> BTreeMap<ChainId, ChainVersion> {
+    let view = shared.table.view();
+    pieces.iter().filter_map(|piece| Some((piece.chain, *view.rolled_back.get(&piece.chain)?))).collect()
+}
+
+/// An absent chunk is judged as an empty one from before every rollback.
+fn age_and_length(outcome: Outcome) -> Option<(ChainVersion, u32)> {
+    match outcome {
+        Outcome::Filled { version, chunk_length, .. } => Some((version.chain, chunk_length)),
+        Outcome::Absent => Some((ChainVersion::default(), 0)),
+        Outcome::Unchanged => None,
+    }
+}
+
+/// Whether the change may be sent to this version of its chain, or must wait for a later one. Fails with [`Error::InDoubt`]
+/// if it would patch a chunk in doubt.
+pub fn may_write(
     shared: &Shared,
     change: Change<'_>,
     chain: &Chain,
     deadline: Deadline<'_>,
-) -> Result<(), Error> {
+) -> Result<bool, Error> {
     let (chunk, version, chain) = (change.chunk, chain.version, chain.id);
-    let Operation::Patch { patch, create } = change.operation else { return Ok(()) };
+    let Operation::Patch { patch, .. } = change.operation else { return Ok(true) };
     if patch.keep == 0 {
-        return Ok(());
+        return Ok(true);
     }
-    let verdict @ Verdict::InDoubt { length, .. } =
-        verdict(shared, DoubtQuery { chain, version, chunk }, deadline)?
-    else {
-        return Ok(());
-    };
-    let replaces = |stored: u32| patch.offset == 0 && patch.length >= length.max(stored);
-    let is_safe = match read::read(shared, &mut [Piece::new(chain, chunk, 0, &mut [])], deadline)?[0] {
-        Outcome::Filled { version, chunk_length, .. } => {
-            !verdict.doubts(version.chain, chunk_length) || replaces(chunk_length)
-        }
-        // The chain refuses a patch that may not create its chunk.
-        _ => !create || replaces(0),
-    };
-    if is_safe { Ok(()) } else { Err(Error::InDoubt { chain, chunk }) }
+    let verdict = verdict(shared, DoubtQuery::new(chain, version, chunk), deadline)?;
+    let Verdict::InDoubt { length, .. } = verdict else { return Ok(verdict != Verdict::Outdated) };
+    let outcome = read::read(shared, &mut [Piece::new(chain, chunk, 0, &mut [])], deadline)?[0];
+    let is_safe = age_and_length(outcome).is_some_and(|(written, stored)| {
+        !verdict.doubts(written, stored) || patch.offset == 0 && patch.length >= length.max(stored)
+    });
+    if is_safe { Ok(true) } else { Err(Error::InDoubt { chain, chunk }) }
 }
 
 fn verdict(shared: &Shared, query: DoubtQuery, deadline: Deadline<'_>) -> Result<Verdict, Error> {
@@ -94,7 +127,11 @@ fn verdict(shared: &Shared, query: DoubtQuery, deadline: Deadline<'_>) -> Result
         return Ok(Verdict::ChainIsClear);
     };
     let (volume, chunk) = (Subject::Volume(VolumeId::of(query.chunk.inode)), Subject::Chunk(query.chunk));
-    let is_cleared = |subject| shared.cleared.read().get(&(query.chain, subject)) >= Some(&rollback);
+    let era = arbiter.era(VolumeId::of(query.chunk.inode));
+    let holds = |&(given_in, given_for): &(Era, ChainVersion)| {
+        given_in == era && (rollback..=query.version).contains(&given_for)
+    };
+    let is_cleared = |subject| shared.cleared.read().get(&(query.chain, subject)).is_some_and(holds);
     let mut backoff = Backoff::default();
     while !is_cleared(volume) && !is_cleared(chunk) {
         let check = || deadline.check(format_args!("meta to say whether chunk {} is in doubt", query.chunk));
@@ -112,7 +149,7 @@ fn verdict(shared: &Shared, query: DoubtQuery, deadline: Deadline<'_>) -> Result
         if cleared.len() >= MAX_CLEARED {
             cleared.clear();
         }
-        cleared.insert((query.chain, subject), rollback);
+        cleared.insert((query.chain, subject), (era, query.version));
     }
     Ok(Verdict::ChunkIsClear)
 }

@@ -113,18 +113,16 @@ impl ChunkClient {
     /// Reads the pieces in parallel, and gives an outcome for each, in order. Each is linearizable, and
     /// comes whole from one version. What an outcome does not report as filled may hold anything.
     pub fn read(&self, pieces: &mut [Piece<'_>], deadline: Deadline<'_>) -> Result<Vec<Outcome>, Error> {
-        let outcomes = read::read(&self.0, pieces, deadline)?;
-        for (piece, &outcome) in pieces.iter().zip(&outcomes) {
-            doubts::check_read(&self.0, piece, outcome, deadline)?;
-        }
-        Ok(outcomes)
+        doubts::checked_read(&self.0, pieces, deadline, |pieces| read::read(&self.0, pieces, deadline))
     }
 
     /// Like [`Self::read`], for a chunk that may be changing under many readers. Callers that want the same range
     /// share fetches and a copy, at the price of copying it. The outcome is never `Unchanged`.
     pub fn read_coalesced(&self, piece: &mut Piece<'_>, deadline: Deadline<'_>) -> Result<Outcome, Error> {
-        let outcome = read::read_coalesced(&self.0, piece, deadline)?;
-        doubts::check_read(&self.0, piece, outcome, deadline).map(|()| outcome)
+        let [outcome] = doubts::checked_read(&self.0, std::slice::from_mut(piece), deadline, |pieces| {
+            Ok([read::read_coalesced(&self.0, &mut pieces[0], deadline)?])
+        })?;
+        Ok(outcome)
     }
 
     /// Applies an operation exactly once, however often it must be sent. The payload is a patch's bytes,

@@ -102,9 +102,10 @@ fn write_with_retries(
             Operation::Delete | Operation::Fence if chain.abandoned => return Ok(Version::default()),
             _ => {}
         }
-        doubts::check_write(shared, change, &chain, deadline)?;
+        let may_write = doubts::may_write(shared, change, &chain, deadline)?;
         let learned_at = shared.table.view().learned_at(chain.id);
-        if (deadline.was_leased_at)(learned_at)
+        if may_write
+            && (deadline.was_leased_at)(learned_at)
             && let Some(version) = writing.attempt(&chain)?
         {
             shared.write_permits.record_version(change.chain, version);

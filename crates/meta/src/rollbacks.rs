@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_chunk_client::Arbiter;
+use catena_types::Era;
 use catena_wire::manager::{MAX_CHAINS_ASKED, Request, Response};
 use catena_wire::meta::{DoubtQuery, Verdict, VolumeId};
 use tokio::time::sleep;
@@ -41,5 +42,10 @@ pub struct OwnVolume<'a>(pub &'a Arc<Term>);
 impl Arbiter for OwnVolume<'_> {
     fn judge(&self, query: DoubtQuery, _: &dyn Fn() -> bool) -> Option<Verdict> {
         self.0.with_volume(|volume| volume.judge(query)).ok().filter(|_| self.0.confirm())
+    }
+
+    /// No meta server outlives a restore of its volume.
+    fn era(&self, _: VolumeId) -> Era {
+        Era::default()
     }
 }

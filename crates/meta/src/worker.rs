@@ -197,7 +197,9 @@ impl Worker<'_> {
                     Place { generation: self.job.epoch.0, chain },
                 )]));
             }
-            Err(Error::Corrupt { .. } | Error::InDoubt { .. }) => {
+            // The copies that are away may have a longer chunk.
+            Err(Error::InDoubt { .. }) => return Err(JobError::Untrimmable),
+            Err(Error::Corrupt { .. }) => {
                 let is_trimmed = self.ends_within(chain, frozen, length)?;
                 return Err(if is_trimmed { JobError::LostBlock } else { JobError::Untrimmable });
             }

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use catena_chunk_client::{Arbiter, Relay};
+use catena_types::Era;
 use catena_wire::meta::{self, DoubtQuery, RelayedWrite, Reply, Request, Verdict, VolumeId};
 use catena_wire::runtime;
 use catena_wire::storage::{Response, Route};
@@ -41,6 +42,10 @@ impl Arbiter for ChunkIo {
             Ok(Reply::Verdict(verdict)) => Some(verdict),
             _ => None,
         }
+    }
+
+    fn era(&self, volume: VolumeId) -> Era {
+        self.sessions.era(volume)
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use catena_types::Era;
 use catena_wire::meta::VolumeId;
 use parking_lot::Mutex;
 
@@ -39,6 +40,12 @@ impl SessionTable {
         let session = start()?;
         sessions.insert(volume, session.clone());
         Ok(session)
+    }
+
+    /// The era of the volume's latest reply.
+    pub fn era(&self, volume: VolumeId) -> Era {
+        let revision = self.get(volume).and_then(|it| Some(it.seen.lock().as_ref()?.0.lineage.revision));
+        Era::of_revision(revision.unwrap_or(0))
     }
 
     pub fn all(&self) -> Vec<Arc<Session>> {

@@ -35,7 +35,7 @@ pub enum Cause {
 /// What a volume knows of one chain's rollbacks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainDoubts {
-    /// The volume has learnt of every rollback up to this version.
+    /// The volume has learnt of every rollback up to this version. Those that it takes for undone were undone by then.
     pub known: ChainVersion,
     /// Those that may still concern a file.
     pub open: Vec<Doubt>,
@@ -65,6 +65,11 @@ impl Doubts {
     /// Whether the volume has learnt of every rollback that this version of the chain announces.
     pub fn knows(&self, chain: ChainId, version: ChainVersion) -> bool {
         self.chains.get(&chain).map(|row| row.known) >= version.last_rollback()
+    }
+
+    /// Whether this version of the chain may lack writes that [verdicts](Tree::verdict) count on.
+    pub fn is_outdated(&self, chain: ChainId, version: ChainVersion) -> bool {
+        self.chains.get(&chain).is_some_and(|row| version < row.known)
     }
 
     /// When the open doubts were noticed, oldest first.

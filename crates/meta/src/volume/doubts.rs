@@ -52,7 +52,9 @@ impl Volume {
     pub fn learn_rollbacks(&mut self, chains: Vec<ChainRollbacks>) {
         let noticed = self.next_epoch();
         for ChainRollbacks { chain, version, rollbacks } in chains {
-            let Some(known) = self.tree.writes_recorded_from.and(version.last_rollback()) else { continue };
+            let Some(mut known) = self.tree.writes_recorded_from.and(version.last_rollback()) else {
+                continue;
+            };
             let stored = self.tree.doubts.chains.get(&chain);
             let mut doubts = stored.cloned().unwrap_or_default();
             for Rollback { at, current_until, is_undone } in rollbacks {
@@ -63,7 +65,12 @@ impl Volume {
                     .open
                     .iter_mut()
                     .filter(|doubt| is_undone && doubt.before == at && doubt.cause != Cause::Restore);
-                undone.for_each(|doubt| doubt.cause = Cause::UndoneRollback { current_until });
+                for doubt in undone {
+                    if matches!(doubt.cause, Cause::Rollback { .. }) {
+                        known = version;
+                    }
+                    doubt.cause = Cause::UndoneRollback { current_until };
+                }
             }
             doubts.known = doubts.known.max(known);
             if stored != Some(&doubts) {
@@ -76,11 +83,13 @@ impl Volume {
     }
 
     /// The reply must wait until every change so far is durable.
-    pub fn judge(&self, DoubtQuery { chain, version, chunk }: DoubtQuery) -> Result<Verdict, Error> {
+    pub fn judge(&self, query: DoubtQuery) -> Result<Verdict, Error> {
+        let DoubtQuery { chain, version, chunk, is_exact } = query;
         match self.tree.verdict(chain, chunk) {
             _ if !self.tree.doubts.knows(chain, version) && !Bug::VerdictBeforeRollback.is_on() => {
                 Err(Error::Busy)
             }
+            _ if is_exact && self.tree.doubts.is_outdated(chain, version) => Ok(Verdict::Outdated),
             // The rollback may have been undone.
             Verdict::InDoubt { .. } if self.wants_rollbacks(chain, version) => Err(Error::Busy),
             verdict => Ok(verdict),

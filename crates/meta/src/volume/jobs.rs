@@ -59,8 +59,8 @@ pub enum JobError {
     /// A frozen chunk cannot be copied because a block is lost, but it has no bytes to trim. So the file can have an
     /// owner, who may replace that block.
     LostBlock,
-    /// The file's chains are fenced, but its last chunk can be neither trimmed nor copied, because a block is lost. The
-    /// file can have an owner, who may replace that block but must not grow the file.
+    /// The file's chains are fenced, but its last chunk can be neither trimmed nor copied, because a block is lost or
+    /// the chunk is in doubt. The file can have an owner, who may replace those bytes but must not grow the file.
     Untrimmable,
     /// A drive of one of the chains is full.
     NoSpace,

@@ -12,6 +12,16 @@ pub struct DoubtQuery {
     pub version: ChainVersion,
     /// The chunk, under the inode that created it.
     pub chunk: ChunkId,
+    /// The sender uses exactly this version of the chain, and understands [`Verdict::Outdated`].
+    #[serde(default)]
+    pub is_exact: bool,
+}
+
+impl DoubtQuery {
+    /// Asks about the chunk as this version of its chain has it.
+    pub fn new(chain: ChainId, version: ChainVersion, chunk: ChunkId) -> Self {
+        Self { chain, version, chunk, is_exact: true }
+    }
 }
 
 /// The answer to a [`DoubtQuery`].
@@ -30,6 +40,8 @@ pub enum Verdict {
         /// None of its bytes was ever written twice, so it is intact if it has all `length` of them.
         is_append_only: bool,
     },
+    /// Lost writes may have been merged into the chain since that version. The sender must use a later one.
+    Outdated,
 }
 
 impl Verdict {

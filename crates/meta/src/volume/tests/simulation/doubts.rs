@@ -84,7 +84,7 @@ impl World {
             return;
         }
         for stored @ (chain, chunk) in named(tree) {
-            let Ok(verdict) = self.volume.judge(DoubtQuery { chain, version: doubts.version, chunk }) else {
+            let Ok(verdict) = self.volume.judge(DoubtQuery::new(chain, doubts.version, chunk)) else {
                 continue;
             };
             let is_refused = |&length: &u32| verdict.doubts(ChainVersion(1), length);
