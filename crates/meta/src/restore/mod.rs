@@ -36,7 +36,7 @@ use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 const META_EXIT_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A storage server's lease, with a margin for clocks.
-const STORAGE_LEASE_ENDS_AFTER: Duration = Duration::from_millis(2500);
+pub(crate) const STORAGE_LEASE_ENDS_AFTER: Duration = Duration::from_millis(2500);
 
 /// A volume's state, rebuilt in memory from the pages of a backup.
 #[derive(Default)]

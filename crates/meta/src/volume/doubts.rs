@@ -15,6 +15,7 @@ use catena_wire::meta::{DoubtQuery, Error, Verdict};
 
 use super::Volume;
 use super::leases::Right;
+use crate::restore::STORAGE_LEASE_ENDS_AFTER;
 use crate::tree::{Cause, Change, Doubt};
 
 /// The most inodes and chains that a review looks at in one tick, give or take one file's.
@@ -28,6 +29,10 @@ pub struct DoubtState {
     heard: BTreeMap<ChainId, ChainVersion>,
     review: Option<Review>,
     next_review: Moment,
+    /// Until then a replica may not have heard of the latest rollback, and may serve old bytes with no question asked.
+    announced_by: Option<Moment>,
+    /// The cached leases that were granted before this epoch may cover such bytes.
+    announced: Epoch,
 }
 
 #[derive(Debug)]
@@ -73,6 +78,10 @@ impl Volume {
                 }
             }
             doubts.known = doubts.known.max(known);
+            // An earlier leader may have learnt of the rollback only just now.
+            if stored != Some(&doubts) || !self.doubt_state.heard.contains_key(&chain) {
+                self.doubt_state.announced_by = Some(self.now.moment + STORAGE_LEASE_ENDS_AFTER);
+            }
             if stored != Some(&doubts) {
                 self.change(Change::Doubts { chain, doubts });
                 (self.doubt_state.review, self.doubt_state.next_review) = (None, self.now.moment);
@@ -114,6 +123,10 @@ impl Volume {
     }
 
     pub(super) fn tick_doubts(&mut self) {
+        if self.doubt_state.announced_by.take_if(|by| *by <= self.now.moment).is_some() {
+            self.doubt_state.announced = self.next_epoch();
+            (self.doubt_state.review, self.doubt_state.next_review) = (None, self.now.moment);
+        }
         if self.tree.doubts.count() == 0 || self.now.moment < self.doubt_state.next_review {
             return;
         }
@@ -131,7 +144,8 @@ impl Volume {
                 review.next = InodeId(0);
             } else {
                 self.doubt_state.next_review = self.now.moment + REVIEW_PAUSE;
-                return self.close_doubts(|chain, doubt| review.unneeded.contains(&(chain, doubt.before)));
+                let is_announced = self.doubt_state.announced_by.is_none();
+                return self.close_doubts(|chain, doubt| is_announced && review.unneeded.contains(&(chain, doubt.before)));
             }
         }
         self.doubt_state.review = Some(review);
@@ -197,7 +211,7 @@ impl Volume {
     }
 
     fn recall_older_caches(&mut self, creator: InodeId) {
-        let noticed = self.tree.doubts.last_noticed();
+        let noticed = self.tree.doubts.last_noticed().max(self.doubt_state.announced);
         for file in Vec::from_iter(self.tree.files_using(creator).map(|(file, _)| file)) {
             for client in Vec::from_iter(self.leases.holders_of(file, Right::Cached)) {
                 if self.leases.get(file, client).is_some_and(|hold| hold.mode_granted.0 < noticed.0) {

@@ -4,6 +4,7 @@ mod access;
 mod appends;
 mod capacity;
 mod direct_appends;
+mod doubts;
 mod executions;
 mod followers;
 mod frozen_chunks;

@@ -1,0 +1,48 @@
+use catena_types::{ChainRollbacks, ChainVersion, Rollback};
+
+use super::*;
+use crate::restore::STORAGE_LEASE_ENDS_AFTER;
+use crate::volume::leases::Right;
+
+/// Writes a file, and rolls its chain back to before that.
+fn lose_a_file(rig: &mut Rig) -> DoubtQuery {
+    let inode = rig.make_written("file", 4096);
+    let place = rig.volume.tree.inodes[&inode].layout.place(0).unwrap();
+    let query = DoubtQuery::new(place.chain, ChainVersion(1).next_rollback(), place.chunk(inode, 0));
+    tell(rig, query, false);
+    query
+}
+
+fn tell(rig: &mut Rig, DoubtQuery { chain, version, .. }: DoubtQuery, is_undone: bool) {
+    let rollbacks = vec![Rollback { at: version.last_rollback().unwrap(), current_until: 0, is_undone }];
+    rig.volume.learn_rollbacks(vec![ChainRollbacks { chain, version, rollbacks }]);
+    rig.settle();
+}
+
+#[test]
+fn no_leader_clears_a_read_from_before_a_merge() {
+    let mut rig = Rig::new();
+    let before = lose_a_file(&mut rig);
+    assert!(matches!(rig.volume.judge(before), Ok(Verdict::InDoubt { .. })));
+    let after = DoubtQuery { version: ChainVersion(before.version.0 + 1), ..before };
+    tell(&mut rig, after, true);
+    for _ in 0..2 {
+        assert_eq!(rig.volume.judge(before), Ok(Verdict::Outdated));
+        assert_eq!(rig.volume.judge(after), Ok(Verdict::ChainIsClear));
+        assert_ne!(rig.volume.judge(DoubtQuery { is_exact: false, ..before }), Ok(Verdict::Outdated));
+        rig.pass(2 * STORAGE_LEASE_ENDS_AFTER);
+        assert_eq!(rig.volume.tree.doubts.count(), 0);
+        rig.fail_over();
+    }
+}
+
+#[test]
+fn a_cache_that_was_filled_before_the_replicas_knew_of_a_rollback_is_recalled() {
+    let mut rig = Rig::new();
+    let inode = lose_a_file(&mut rig).chunk.inode;
+    for stays in [false, true] {
+        assert_eq!(mode(&rig.info(B, acquire(inode, Want::Cache))), LeaseMode::Cached);
+        rig.pass(STORAGE_LEASE_ENDS_AFTER + 2 * TICK);
+        assert_eq!(rig.volume.leases.holders_of(inode, Right::Cached).any(|it| it == B), stays);
+    }
+}
