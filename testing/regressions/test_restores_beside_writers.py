@@ -53,7 +53,6 @@ def test_a_restore_finds_an_owners_write_into_a_gap_that_it_had_made(lab: Lab) -
     expect_restored_or_listed(there, MIB, bytes(len(LATER)), restore(lab))
 
 
-@known_issue("restore-forgets-unsynced-writers")
 @pytest.mark.parametrize("publisher", ["its writer", "another host"])
 def test_a_file_that_was_half_written_at_the_backup_is_not_published_short(lab: Lab, publisher: str) -> None:
     lab.up()

@@ -22,7 +22,7 @@ use catena_store::{Batch, Leader, Role, Store};
 use catena_types::heartbeat::Lineage;
 use catena_types::{Epoch, Era, Feature, FormatLevel};
 use catena_wire::manager::{Admin, Request, Response};
-use catena_wire::meta::{BackupPage, Kind, Name, VolumeId};
+use catena_wire::meta::{BackupPage, Kind, Name, Serial, Unsynced, VolumeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::damage::BackupTime;
@@ -185,6 +185,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     let accepted = Vec::from_iter(tree.proposals.keys().filter_map(|&inode| tree.acceptance(inode)));
     accepted.into_iter().flatten().for_each(|change| tree.apply(change));
     end_write_epochs(tree, era);
+    record_unsynced_as_dropped(tree, era);
     (tree.sessions, tree.outcomes, tree.locks, tree.proposals) = Default::default();
     (tree.write_epochs, tree.overwritable, tree.writers, tree.reservations, tree.appending) =
         Default::default();
@@ -213,6 +214,19 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
         let unbound = indexes(&(0..record.size)).end..u64::MAX;
         tree.apply(Change::Inode { inode, record: Some(record) });
         tree.apply(Change::Layout { inode, unbound, bound: Default::default() });
+    }
+}
+
+/// The writes that hosts had not synced at the backup are lost, as if those hosts had died.
+fn record_unsynced_as_dropped(tree: &mut Tree, era: Era) {
+    if !tree.format_level.allows(Feature::StoredSyncStates) {
+        return;
+    }
+    let owned = tree.writers.iter().map(|&(inode, _)| inode).filter(|inode| {
+ tree.write_epochs[inode].owned && tree.sync_states.get(inode).copied().unwrap_or_default().unsynced > Unsynced::Nothing });
+    let shared = tree.range_leases.keys().map(|key| key.0).chain(tree.early_appends.keys().map(|key| key.0));
+    for inode in Vec::from_iter(owned.chain(shared)) {
+        tree.sync_states.entry(inode).or_default().dropped = Some(Serial(era.first_epoch().0));
     }
 }
 
