@@ -98,7 +98,6 @@ def test_a_restored_copy_is_in_doubt_although_its_original_has_gone(lab: Lab, fa
     expect_contents_or_error(lab.path(1, "copy/file"), LOST + OLD[len(LOST) :])
 
 
-@known_issue("owner-names-the-size-at-its-grant")
 def test_an_open_logs_lost_records_do_not_become_zeros_once_it_is_accepted(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("log")

@@ -39,7 +39,6 @@ def expect_restored_or_listed(path: Path, offset: int, data: bytes, damaged: lis
     expect(found == data or is_reported, f"the restore lists {damaged}, and the file reads {summary(found)}")
 
 
-@known_issue("owner-names-the-size-at-its-grant")
 def test_a_restore_finds_an_owners_write_into_a_gap_that_it_had_made(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("array")
@@ -170,7 +169,6 @@ def test_a_second_restore_from_one_backup_keeps_the_unchanged_files(lab: Lab) ->
     expect(not failing, f"{len(failing)} of {len(unchanged)} unchanged files cannot be read")
 
 
-@known_issue("owner-names-the-size-at-its-grant")
 def test_a_restore_finds_a_shared_write_into_a_gap_that_another_host_had_made(lab: Lab) -> None:
     lab.up()
     ours, theirs = (os.open(path, os.O_WRONLY | os.O_CREAT) for path in lab.paths("array"))

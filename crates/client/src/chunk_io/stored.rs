@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use catena_types::{ChainId, ChunkId, FilePart, InodeId, Origins, Place};
-use catena_wire::meta::InodeInfo;
+use catena_wire::meta::{Commit, InodeInfo};
 
 use crate::{Error, Result};
 
@@ -45,7 +45,7 @@ pub(crate) struct FrozenChunks {
     origins: Origins,
     /// See [`InodeInfo::lost`].
     lost: Vec<(u64, u64)>,
-    /// The size at the time of the grant. A file does not shrink while anyone has a lease on it.
+    /// The size at the time of the grant, or of the owner's last commit. A file does not shrink while anyone has a lease on it.
     size: u64,
     is_dense: bool,
 }
@@ -59,6 +59,12 @@ impl FrozenChunks {
             size: info.attributes.size,
             is_dense: info.is_dense,
         }
+    }
+
+    /// For an owner whose writes up to the commit's size are all on their chains.
+    pub fn record_commit(&mut self, commit: &Commit) {
+        self.size = self.size.max(commit.size);
+        self.is_dense &= commit.gaps_end == 0;
     }
 
     /// Fails if a restore found any of these bytes lost. Their chunk would give zeros for them.

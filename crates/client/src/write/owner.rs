@@ -275,6 +275,7 @@ impl Core {
         owner.quota_grant = owner.quota_grant.saturating_sub(std::mem::take(&mut owner.overwritten_bytes));
         let (outdated, changes, copied_bytes) = (owner.durable_eofs.len(), owner.changes, owner.copied_bytes);
         state.record_durable_eof();
+        state.frozen.record_commit(&commit);
         inode.changed.notify_all();
         match send_commit(inode, state, commit) {
             Ok(()) => {

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use catena_types::{Buffer, Epoch, Moment, Patch, Payload, Refusal};
+use catena_types::{Buffer, Epoch, FilePart, Moment, Patch, Payload, Refusal};
 use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Release, Reply};
 
 use crate::chunk_io::StoredChunk;
@@ -59,6 +59,7 @@ impl Core {
         let work: Vec<_> = work.collect::<Option<_>>().ok_or_else(Error::unexpected_reply)?;
         let outcomes = Guard::unlocked(state, || {
             in_parallel(&work, |&(piece, chunk)| {
+                let chunk = if extends { chunk } else { self.including(piece, chunk) };
                 self.write_piece(epoch, piece, chunk, &bytes[piece.in_buffer(offset)])
             })
         });
@@ -92,6 +93,17 @@ impl Core {
             state.attributes.size = state.attributes.size.max(range.end);
         }
         Ok(())
+    }
+
+    /// For a piece within the file, which may have grown over it since the grant, perhaps with a gap. The chain must count
+    /// the write as a change in place. It cannot then check that the chunk has its older bytes, so that is done here.
+    fn including(&self, piece: Piece, mut chunk: StoredChunk) -> StoredChunk {
+        let FilePart { length, is_dense, .. } = chunk.part;
+        let last_byte = length.checked_sub(1).filter(|_| is_dense).map(|offset| Piece { offset, length: 1, ..piece });
+        if piece.offset >= length && last_byte.is_none_or(|it| self.io.fetch_as_writer(it, Some(chunk), &mut [0]).is_ok()) {
+            chunk.part = FilePart { length: piece.in_chunk().end, ..FilePart::default() };
+        }
+        chunk
     }
 
     fn write_piece(&self, epoch: Epoch, piece: Piece, chunk: StoredChunk, bytes: &[u8]) -> Result<()> {
