@@ -126,7 +126,6 @@ def test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands(lab: L
         expect_contents_or_error(path, OLD, 0, len(OLD))
 
 
-@known_issue("rollback-loses-a-fence")
 def test_a_fenced_hosts_write_does_not_land_after_the_chain_has_lost_the_fence(lab: Lab) -> None:
     lab.up(cache_mib=0)
     (here, there), late = lab.paths("file"), []

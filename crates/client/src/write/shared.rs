@@ -2,6 +2,7 @@
 //! meta has the file's new times and size. [Appends](super::appends) and
 //! [long writes into holes](super::ranges) take other paths.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -60,7 +61,7 @@ impl Core {
         let outcomes = Guard::unlocked(state, || {
             in_parallel(&work, |&(piece, chunk)| {
                 let chunk = if extends { chunk } else { self.including(piece, chunk) };
-                self.write_piece(epoch, piece, chunk, &bytes[piece.in_buffer(offset)])
+                self.write_piece(inode, epoch, piece, chunk, &bytes[piece.in_buffer(offset)])
             })
         });
         if !extends {
@@ -106,10 +107,26 @@ impl Core {
         chunk
     }
 
-    fn write_piece(&self, epoch: Epoch, piece: Piece, chunk: StoredChunk, bytes: &[u8]) -> Result<()> {
+    fn write_piece(&self, inode: &Inode, epoch: Epoch, piece: Piece, chunk: StoredChunk, bytes: &[u8]) -> Result<()> {
         let payload = Payload::checksummed(piece.offset, Buffer::copy_of(bytes).freeze());
         let patch = Patch::overwrite(piece.offset, piece.length);
-        self.io.interruptibly(|deadline| self.io.patch(chunk, epoch, patch, &payload, deadline))
+        self.patch_under_lease(inode, epoch, chunk, patch, &payload)
+    }
+
+    /// Makes no further attempt once the lease of this epoch is lost, because the chain may have lost its fence since.
+    /// The file must be unlocked.
+    pub(super) fn patch_under_lease(&self, inode: &Inode, epoch: Epoch, chunk: StoredChunk, patch: Patch, payload: &Payload) -> Result<()> {
+        let is_lost = Cell::new(false);
+        // In this order: a rejoin ends a lost mode before it makes the session valid.
+        let was_leased_at = |moment| {
+            let was_valid = inode.session.was_valid_at(moment);
+            is_lost.set(inode.state.lock().mode.epoch() != Some(epoch));
+            was_valid && !is_lost.get()
+        };
+        let outcome = self.io.interruptibly_unless(&|| is_lost.get(), |deadline| {
+            self.io.patch(chunk, epoch, patch, payload, deadline.under_lease(&was_leased_at))
+        });
+        outcome.map_err(|error| if is_lost.get() { meta::Error::Revoked.into() } else { error })
     }
 
     /// Gives up a shared lease that meta or a chain no longer honours.
