@@ -100,14 +100,24 @@ impl Core {
     /// the write as a change in place. It cannot then check that the chunk has its older bytes, so that is done here.
     fn including(&self, piece: Piece, mut chunk: StoredChunk) -> StoredChunk {
         let FilePart { length, is_dense, .. } = chunk.part;
-        let last_byte = length.checked_sub(1).filter(|_| is_dense).map(|offset| Piece { offset, length: 1, ..piece });
-        if piece.offset >= length && last_byte.is_none_or(|it| self.io.fetch_as_writer(it, Some(chunk), &mut [0]).is_ok()) {
+        let last_byte =
+            length.checked_sub(1).filter(|_| is_dense).map(|offset| Piece { offset, length: 1, ..piece });
+        if piece.offset >= length
+            && last_byte.is_none_or(|it| self.io.fetch_as_writer(it, Some(chunk), &mut [0]).is_ok())
+        {
             chunk.part = FilePart { length: piece.in_chunk().end, ..FilePart::default() };
         }
         chunk
     }
 
-    fn write_piece(&self, inode: &Inode, epoch: Epoch, piece: Piece, chunk: StoredChunk, bytes: &[u8]) -> Result<()> {
+    fn write_piece(
+        &self,
+        inode: &Inode,
+        epoch: Epoch,
+        piece: Piece,
+        chunk: StoredChunk,
+        bytes: &[u8],
+    ) -> Result<()> {
         let payload = Payload::checksummed(piece.offset, Buffer::copy_of(bytes).freeze());
         let patch = Patch::overwrite(piece.offset, piece.length);
         self.patch_under_lease(inode, epoch, chunk, patch, &payload)
@@ -115,7 +125,14 @@ impl Core {
 
     /// Makes no further attempt once the lease of this epoch is lost, because the chain may have lost its fence since.
     /// The file must be unlocked.
-    pub(super) fn patch_under_lease(&self, inode: &Inode, epoch: Epoch, chunk: StoredChunk, patch: Patch, payload: &Payload) -> Result<()> {
+    pub(super) fn patch_under_lease(
+        &self,
+        inode: &Inode,
+        epoch: Epoch,
+        chunk: StoredChunk,
+        patch: Patch,
+        payload: &Payload,
+    ) -> Result<()> {
         let is_lost = Cell::new(false);
         // In this order: a rejoin ends a lost mode before it makes the session valid.
         let was_leased_at = |moment| {

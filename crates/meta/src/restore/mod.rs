@@ -223,7 +223,9 @@ fn record_unsynced_as_dropped(tree: &mut Tree, era: Era) {
         return;
     }
     let owned = tree.writers.iter().map(|&(inode, _)| inode).filter(|inode| {
- tree.write_epochs[inode].owned && tree.sync_states.get(inode).copied().unwrap_or_default().unsynced > Unsynced::Nothing });
+        tree.write_epochs[inode].owned
+            && tree.sync_states.get(inode).copied().unwrap_or_default().unsynced > Unsynced::Nothing
+    });
     let shared = tree.range_leases.keys().map(|key| key.0).chain(tree.early_appends.keys().map(|key| key.0));
     for inode in Vec::from_iter(owned.chain(shared)) {
         tree.sync_states.entry(inode).or_default().dropped = Some(Serial(era.first_epoch().0));

@@ -145,7 +145,9 @@ impl Volume {
             } else {
                 self.doubt_state.next_review = self.now.moment + REVIEW_PAUSE;
                 let is_announced = self.doubt_state.announced_by.is_none();
-                return self.close_doubts(|chain, doubt| is_announced && review.unneeded.contains(&(chain, doubt.before)));
+                return self.close_doubts(|chain, doubt| {
+                    is_announced && review.unneeded.contains(&(chain, doubt.before))
+                });
             }
         }
         self.doubt_state.review = Some(review);
