@@ -1,6 +1,6 @@
 # A host's record that a chunk is not in doubt outlives a restore
 
-**Status:** open. **Kind:** wrong answer. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** wrong answer. **Area:** metadata and backups.
 
 **How it showed.** A backup was taken while a file was in doubt. The file was accepted, and one host read it. The restore listed the file, and other hosts got `EIO`, but that host still read the old bytes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Cleared` in `chunk-client/src/doubts.rs` is keyed by the chain's last rollback, and a restore of the volume does not empty it.
 
-**Fix.** None has been built. Tie each cleared verdict to the volume's era.
+**Fix.** A cached verdict holds only in the volume's era in which it was asked for. The reply that grants a lease on the restored volume carries the new era.
 
-**Test.** `test_a_file_that_a_restore_lists_gives_an_error_on_a_host_that_had_found_its_chain_clear` in `testing/regressions/test_restores_beside_writers.py` is expected to fail.
+**Cost.** After a restore, each host asks again about each chain that was ever rolled back.
+
+**Test.** `test_a_file_that_a_restore_lists_gives_an_error_on_a_host_that_had_found_its_chain_clear` in `testing/regressions/test_restores_beside_writers.py`.

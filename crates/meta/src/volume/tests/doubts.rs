@@ -6,6 +6,7 @@ use crate::volume::leases::Right;
 
 /// Writes a file, and rolls its chain back to before that.
 fn lose_a_file(rig: &mut Rig) -> DoubtQuery {
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
     let inode = rig.make_written("file", 4096);
     let place = rig.volume.tree.inodes[&inode].layout.place(0).unwrap();
     let query = DoubtQuery::new(place.chain, ChainVersion(1).next_rollback(), place.chunk(inode, 0));
