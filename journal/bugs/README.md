@@ -8,7 +8,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [`abandon` erases chains that its listing had not shown](abandon-erases-chains-that-it-did-not-list.md) | lost data |
-| [Meta believes a chain in doubt that says it has no such chunk](absent-chunk-is-believed-in-a-doubt.md) | lost data |
 | [A lock's former holder, or a silent host, can cost other hosts their data](former-lock-holder-can-overwrite-the-next.md) | lost data |
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [A write of over 16 MiB that extends a file can overwrite another host's append](long-write-overwrites-a-later-append.md) | lost data |
@@ -19,13 +18,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a restore, a file that was replaced by rename has lost both its versions](restore-loses-a-file-replaced-by-rename.md) | lost data |
 | [A restore replaced a running volume if the manager restarted](restore-replaced-a-running-volume.md) | lost data |
 | [SIGTERM loses writes after a program has restored its default](restored-handler-loses-writes-at-sigterm.md) | lost data |
-| [A chain that resumes from an older copy loses a fence, and the fenced write lands](rollback-loses-a-fence.md) | lost data |
 | [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
 | [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
 | [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
 | [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
-| [A host's record that a chunk is not in doubt outlives a restore](cleared-chain-outlives-a-restore.md) | wrong answer |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
 | [A dead host's overwrite changes a file, but not its times](dead-hosts-overwrite-keeps-the-old-times.md) | wrong answer |
 | [A failed write past the end of a file can appear after a `stat` has missed it](failed-extension-appears-after-a-stat.md) | wrong answer |
@@ -36,10 +33,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The lists of damaged files can name intact ones](lists-of-damaged-files-name-intact-ones.md) | wrong answer |
 | [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
 | [`getcwd` gives `ENOENT` after a rename on its own host](own-rename-beside-a-lookup-breaks-getcwd.md) | wrong answer |
-| [A writer tells the chain an outdated size, which hides a lost append or a filled gap](owner-names-the-size-at-its-grant.md) | wrong answer |
 | [A read-only mapping gives old bytes for ever after an orderly stop of its mount](read-only-mapping-outlives-its-mount.md) | wrong answer |
-| [A read that races the end of a doubt gives old bytes, and its host caches them](read-races-the-end-of-a-doubt.md) | wrong answer |
-| [After a restore, a rename publishes a file that was half written at the backup](restore-forgets-unsynced-writers.md) | wrong answer |
 | [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
 | [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
@@ -192,6 +186,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [A write that its sender had given up stored another file's bytes](abandoned-write-stored-another-files-bytes.md) | lost data |
 | [An abrupt exit gave up its writes on a healthy cluster](abrupt-exit-gave-up-on-a-healthy-cluster.md) | lost data |
+| [Meta believes a chain in doubt that says it has no such chunk](absent-chunk-is-believed-in-a-doubt.md) | lost data |
 | [One append after a backup lost the older bytes of a file that was ever in a snapshot](append-after-a-backup-lost-older-bytes.md) | lost data |
 | [After a truncate had overtaken an asynchronous write, appends went wrong](append-after-an-overtaken-write-overwrote-data.md) | lost data |
 | [After an outage, one drive's bad copy of an unfinished write replaced two good copies](bad-copy-of-an-unfinished-write-spread.md) | lost data |
@@ -289,6 +284,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
 | [A resync overwrote good copies of a block with a corrupt one](resync-overwrote-good-blocks.md) | lost data |
 | [A backup whose last request was retried counted as two](retried-backup-counted-twice.md) | lost data |
+| [A chain that resumes from an older copy loses a fence, and the fenced write lands](rollback-loses-a-fence.md) | lost data |
 | [A scheduled snapshot failed a cut-off host's descriptors, and dropped its stores](schedule-took-a-cut-off-hosts-synced-files.md) | lost data |
 | [A repeated move between volumes published a file with dropped writes](second-move-published-a-file-with-dropped-writes.md) | lost data |
 | [Two syncs of one descriptor and a crash could hide another host's dropped writes](second-sync-and-a-crash-hid-a-loss.md) | lost data |
@@ -323,6 +319,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A busy host said that a lock was held after its last close](busy-host-kept-a-closed-lock.md) | wrong answer |
 | [Bytes that `pread` had just returned lay past the end of the file](bytes-just-read-lay-past-the-end.md) | wrong answer |
 | [Another host's `chmod` removed a bind mount that covered the file](chmod-removed-a-bind-mount.md) | wrong answer |
+| [A host's record that a chunk is not in doubt outlives a restore](cleared-chain-outlives-a-restore.md) | wrong answer |
 | [`copy_file_range` copied part of one write](copy-had-part-of-a-write.md) | wrong answer |
 | [One create was applied twice](create-is-applied-twice.md) | wrong answer |
 | [A dead heir's unfinished write replaced an absentee's merged one](dead-heirs-write-replaced-a-merged-one.md) | wrong answer |
@@ -336,6 +333,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [fsspec moved a directory into its new name, if both names ended with a slash](fsspec-moved-a-directory-into-its-new-name.md) | wrong answer |
 | [A hidden caller's append gave `EINTR` at SIGTERM, and took effect](hidden-append-took-effect-after-eintr.md) | wrong answer |
 | [A hidden caller can race with a refusal or a truncate](hidden-caller-races-with-a-refusal-or-a-truncate.md) | wrong answer |
+| [A host could cache old bytes just after a rollback](host-can-cache-old-bytes-after-a-rollback.md) | wrong answer |
 | [Killing a process left part of its `write`](killed-writer-left-part-of-a-write.md) | wrong answer |
 | [Growth by a writer that was killed was never announced](killed-writers-growth-was-not-announced.md) | wrong answer |
 | [The last part of a refused append was stored](late-part-of-a-refused-append-was-stored.md) | wrong answer |
@@ -361,6 +359,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A host's own append lay past a false end of file](overtaken-append-was-hidden-from-its-host.md) | wrong answer |
 | [A follower's own write kept it from raising the remembered size](own-write-hid-another-hosts-growth.md) | wrong answer |
 | [A file's owner counted too few blocks after `fallocate`](owner-counted-too-few-blocks.md) | wrong answer |
+| [A writer tells the chain an outdated size, which hides a lost append or a filled gap](owner-names-the-size-at-its-grant.md) | wrong answer |
 | [A punch on full drives gave `ENOTCONN`](punch-gave-enotconn-on-full-drives.md) | wrong answer |
 | [Punched bytes came back after a crash](punched-bytes-come-back.md) | wrong answer |
 | [Python: `for line in file` missed the file's own writes and truncates](python-iteration-missed-the-files-own-changes.md) | wrong answer |
@@ -368,10 +367,12 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a listing left entries out if its directory was renamed meanwhile](python-scan-of-a-renamed-directory-left-entries-out.md) | wrong answer |
 | [Python: threads that iterated over one file lost and repeated lines](python-threads-lost-and-repeated-lines.md) | wrong answer |
 | [Python: a read into a mapping of the bytes that it read shifted them twice](read-into-a-mapping-of-its-own-bytes-shifted-them.md) | wrong answer |
+| [A read that races the end of a doubt gives old bytes, and its host caches them](read-races-the-end-of-a-doubt.md) | wrong answer |
 | [A refusal made an append of a repeated `RWF_NOAPPEND` write](refusal-made-an-append-of-a-noappend-write.md) | wrong answer |
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
 | [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
 | [A restart of the storage servers ends a doubt, and old bytes are read](restart-ends-a-doubt.md) | wrong answer |
+| [After a restore, a rename publishes a file that was half written at the backup](restore-forgets-unsynced-writers.md) | wrong answer |
 | [A restore did not notice a truncation once the file had grown again](restore-misses-a-truncation-that-was-written-over.md) | wrong answer |
 | [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
 | [A restored chain table trusted a drive that was reopened while the table was lost](restored-table-trusted-a-reopened-drive.md) | wrong answer |

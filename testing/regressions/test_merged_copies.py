@@ -12,10 +12,17 @@ def test_an_older_copy_that_was_down_is_no_heir_of_the_drive_with_the_lost_write
     here, there = lab.paths("file")
     old, new = os.urandom(MIB), os.urandom(MIB)
     write_file(here, old)
+    chain = lab.chain("file")["chain"]
+
+    def is_down() -> bool:
+        """Meta cannot be asked: it may be waiting for its only witness, which is the older copy."""
+        return any(it["chain"] == chain for it in lab.status()["unavailable"])
+
     lose_for_a_while(lab, lambda: write_file(here, new, 0))
     lab.kill("storage-0")
+    wait_until(is_down, "the chain is down")
     lab.do("start", "storage-1")
-    wait_until(lambda: "storage-1" in lab.members("file"), "the newer copy has taken over")
+    wait_until(lambda: not is_down(), "the newer copy has taken over")
     lab.kill("storage-1")
     lab.do("start", "storage-0")
     read = in_thread(eventually, lambda: attempt(read_file, there) == old, 10)
