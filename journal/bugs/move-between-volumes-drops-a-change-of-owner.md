@@ -1,6 +1,6 @@
 # A move between volumes can drop a change of owner or of extended attributes
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** other.
+**Status:** fixed. **Kind:** wrong answer. **Area:** other.
 
 **How it showed.** While `mv` copied a directory, another host called `setxattr` and `chown` on a file that had been copied. The move succeeded without those changes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Before it removed the source, the move compared only the mode, the size and the modification time.
 
-**Fix.** The package also compares the owner, the group and the extended attributes, and fails with `EBUSY`. Meta does not yet compare those as it removes the name, so a change within that last round trip is still dropped. To end that, `Copied` should carry the change time.
+**Fix.** The package also compares the owner, the group and the extended attributes. Meta compares the change time as it removes the name, unless it runs 0.2.0. A difference gives `EBUSY`.
 
-**Test.** `test_a_move_between_volumes_keeps_a_source_whose_attributes_have_changed` in `python/tests/test_fsspec_arguments.py`. `test_a_move_between_volumes_keeps_a_change_of_owner_that_comes_just_before_the_removal` in `testing/regressions/test_python_package.py` is expected to fail.
+**Cost.** One more field in the request.
+
+**Test.** `test_a_move_between_volumes_keeps_a_source_whose_attributes_have_changed` in `python/tests/test_fsspec_arguments.py`, and `test_a_move_between_volumes_keeps_a_change_of_owner_that_comes_just_before_the_removal` in `testing/regressions/test_python_package.py`.

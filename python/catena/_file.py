@@ -27,6 +27,7 @@ from sys import is_finalizing, modules
 from types import MethodType, ModuleType
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, cast
 
+from ._native import bind_write
 from ._process import PerProcess, native
 
 if TYPE_CHECKING:
@@ -127,9 +128,13 @@ def _flags_of(mode: str) -> int:
     return _FLAGS[kind] & ~O_ACCMODE | os.O_RDWR if "+" in mode else _FLAGS[kind]
 
 
-def is_misuse(error: BaseException) -> bool:
-    """Whether a write was refused for its argument or for the file's mode, before it began."""
-    return isinstance(error, TypeError | ValueError | BufferError)
+def is_misuse(stream: io.IOBase, error: BaseException, data: object) -> bool:
+    """Whether a write was refused for its argument or for the stream's mode, before it began.
+
+    A signal handler can raise the same types. But text files and codecs pass on `bytes`, which are valid.
+    """
+    is_valid = type(data) is bytes and not stream.closed and stream.writable()
+    return isinstance(error, TypeError | ValueError | BufferError) and not is_valid
 
 
 def _is_wrapped(stream: object) -> bool:
@@ -158,13 +163,17 @@ class _Lines:
         raise StopIteration
 
 
-class _NativeWrite:
-    """A method that runs no Python code, and so no signal handler, once the bytes have been written."""
+class NativeWrite(property):
+    """A method that is found and called without running Python code, and so any signal handler.
 
-    def __get__(self, file: File | None, _: type | None = None) -> Callable[..., Any]:
-        if file is None:
-            return lambda file, data: file._opener.write(file, data)
-        return MethodType(file._opener.write, file)
+    Each stream has its own `_bind_write`, which leads to the library of the process that opened it.
+    """
+
+    def __init__(self) -> None:
+        super().__init__(bind_write)
+
+    def __call__(self, stream: object, data: Memory) -> Any:
+        return bind_write(stream)(data)
 
 
 class File(io.BufferedIOBase):
@@ -179,11 +188,12 @@ class File(io.BufferedIOBase):
     ) -> None:
         self._handles: PerProcess[Handle] = PerProcess()
         self._owes_close = False
-        #: The failed writes whose bytes the program cannot write again, and takes for written.
-        self._gaps = 0
+        #: An item for each failed write whose bytes the program cannot write again, and takes for written.
+        self._gaps: list[None] = []
         self._client, self.name, self.mode = client, path, mode
         self._flags = _flags_of(mode) | (os.O_DSYNC if sync else 0)
         self._opener = native()
+        self._bind_write = functools.partial(MethodType, self._opener.write)
         only_reads = self._flags & O_ACCMODE == O_RDONLY
         if not only_reads:
             _writers.add(self._opener)
@@ -297,7 +307,7 @@ class File(io.BufferedIOBase):
         def write(self, data: Memory) -> int: ...
 
     else:
-        write = _NativeWrite()
+        write = NativeWrite()
 
     def seek(self, offset: int, whence: int = SEEK_SET) -> int:
         if whence not in (SEEK_SET, SEEK_CUR, SEEK_END):
@@ -341,15 +351,15 @@ class File(io.BufferedIOBase):
         direct.sync(self, clears_loss, then_close=direct is not handle)
         self._check_no_gap()
 
-    def _excuse_gap(self, error: BaseException) -> None:
+    def _excuse_gap(self, error: BaseException, data: object) -> None:
         """For the native `write`, which has counted a gap.
 
         A text file or a codec forgets the bytes that it passes on. The program knows that it has lost those
         only if the error is the write's own, and not a signal handler's.
         """
         is_refusal = isinstance(error, OSError) and error.filename == self.name
-        if is_refusal or is_misuse(error) or not _is_wrapped(self):
-            self._gaps -= 1
+        if is_refusal or is_misuse(self, error, data) or not _is_wrapped(self):
+            self._gaps.pop()
 
     def _check_no_gap(self) -> None:
         if self._gaps:

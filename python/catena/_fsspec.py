@@ -328,17 +328,17 @@ class CatenaFileSystem(AbstractFileSystem):
                 raise
             # Only what was copied is removed, so a file that has appeared or changed meanwhile is not lost.
             for path, copied, version in self._copy_tree(source, target):
-                # Meta compares the mode and the contents again as it removes.
+                # Meta compares this status again as it removes, so it is taken before the last look.
                 status = self.client.stat(path, follow_symlinks=False)
                 if _contents(status) != _contents(copied) or self._version(path) != version:
                     raise OSError(errno.EBUSY, "it changed while it was being moved", path) from None
-                self._remove(path, depth=0, copied=copied)
+                self._remove(path, depth=0, copied=status)
 
     def _version(self, path: str) -> tuple[object, ...]:
-        """What a move copies besides the mode and the contents."""
+        """What a move copies besides the contents."""
         status = self.client.stat(path, follow_symlinks=False)
         attributes = self.client._session().extended_attributes(path, status.st_ino)
-        return status.st_ino, status.st_uid, status.st_gid, sorted(attributes)
+        return status.st_ino, status.st_mode, status.st_uid, status.st_gid, sorted(attributes)
 
     def _copy_tree(self, source: str, target: str) -> list[tuple[str, stat_result, object]]:
         """Returns what it has copied, as it was before, and each directory after its contents.
@@ -386,13 +386,13 @@ class CatenaFileSystem(AbstractFileSystem):
                 raise
         return status
 
-    def cp_file(self, path1: Path, path2: Path, **_: Any) -> None:
+    def cp_file(self, path1: Path, path2: Path, mode: str = "overwrite", **options: Any) -> None:
         if self.isdir(path1):
             return self.makedirs(path2, exist_ok=True)
         with self.client.open(path1) as source:
             if (existing := self._status(path2)) and existing.st_ino == source.stat().st_ino:
                 raise shutil.SameFileError(f"{path1} and {path2} are the same file")
-            with self.open(path2, "wb") as target:
+            with self.open(path2, "wb", exclusive=_is_exclusive(mode), **options) as target:
                 _copy(source, target)
 
     def symlink(self, target: Path, path: Path) -> None:

@@ -6,7 +6,18 @@ from typing_extensions import Buffer
 
 from ._client import Settings
 
-__all__ = ["Handle", "Session", "is_inherited", "leave", "read", "serve_proxy", "write"]
+__all__ = [
+    "Handle",
+    "Session",
+    "bind_write",
+    "compress",
+    "is_inherited",
+    "leave",
+    "read",
+    "serve_proxy",
+    "set_python_handler",
+    "write",
+]
 
 @final
 class Handle:
@@ -55,3 +66,6 @@ def serve_proxy(settings: Settings, wait_seconds: int) -> None: ...
 def is_inherited() -> bool: ...
 def leave() -> None: ...
 def write(file: object, data: object) -> int: ...
+def compress(stream: object, data: object) -> Any: ...
+def bind_write(stream: object) -> Any: ...
+def set_python_handler(setter: object, number: object, handler: object) -> object: ...

@@ -7,6 +7,7 @@ alone, and loads a second copy of the library, whose every static is new.
 Nothing here takes a lock that was made before the fork.
 """
 
+import _signal  # type: ignore[import-not-found]
 import importlib.machinery
 import importlib.util
 import itertools
@@ -120,14 +121,25 @@ class PerProcess(Generic[T]):
         return None
 
 
+def _loaded() -> ModuleType | None:
+    """As `native`, but `None` in a forked child that has not used the package."""
+    return next((each for each in (_native, *_successors.values()) if not each.is_inherited()), None)
+
+
+def _set_handler(number: int, handler: object, setter: Callable[..., object] = _signal.signal) -> object:
+    module = _loaded()
+    return module.set_python_handler(setter, number, handler) if module else setter(number, handler)
+
+
 def _leave_and_exit(status: int, exit: Callable[[int], NoReturn] = os._exit) -> NoReturn:
     try:
-        for module in (_native, *_successors.values()):
-            if not module.is_inherited():
-                module.leave()
+        if module := _loaded():
+            module.leave()
     finally:
         exit(status)
 
 
 # Every forked worker ends with `os._exit`, which runs no handlers. Its leases would block others for 10 s.
 os._exit = _leave_and_exit
+# `signal.signal` calls this. A program that restores SIGTERM's default may never write again.
+_signal.signal = _set_handler

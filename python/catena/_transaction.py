@@ -7,18 +7,20 @@ closed, and so would drop what it still holds without an error.
 from __future__ import annotations
 
 import errno
+import functools
 import io
 import os
 import posixpath
 import re
 import secrets
 from contextlib import suppress
-from typing import Any
+from types import MethodType
+from typing import TYPE_CHECKING, Any, cast
 
 import fsspec.transaction
 
 from ._client import Client
-from ._file import File, is_misuse
+from ._file import File, Method, NativeWrite, is_misuse
 from ._process import PerProcess
 
 _HIDDEN = re.compile(r"\.draft-[0-9a-f]{16}")
@@ -29,14 +31,18 @@ class Compressed(io.BufferedIOBase):
 
     def __init__(self, file: File, codec: Any) -> None:
         self._file, self._codec, self.name = file, codec, file.name
+        self._gaps = file._gaps
+        self._bind_write = functools.partial(MethodType, file._opener.compress)
 
-    def write(self, data: Any) -> Any:
-        try:
-            return self._codec.write(data)
-        except KeyboardInterrupt:
-            # The codec may have dropped bytes that it had taken earlier.
-            self._file._gaps += 1
-            raise
+    if not TYPE_CHECKING:
+        write = NativeWrite()
+
+    def _excuse_gap(self, error: BaseException, data: object) -> None:
+        """Whatever else ends a write may make the codec drop bytes that it had taken earlier."""
+        if is_misuse(self._codec, error, data):
+            self._gaps.pop()
+        else:
+            self._file._excuse_gap(error, data)
 
     def flush(self) -> None:
         if not self._codec.closed:
@@ -48,7 +54,7 @@ class Compressed(io.BufferedIOBase):
             try:
                 self._codec.close()
             except BaseException:
-                self._file._gaps += 1
+                self._gaps.append(None)
                 raise
 
     def close(self) -> None:
@@ -83,6 +89,19 @@ def is_hidden(name: str) -> bool:
     return _HIDDEN.fullmatch(name) is not None
 
 
+def _leaves_gap(change: Method) -> Method:
+    @functools.wraps(change)
+    def call(file: File, *arguments: Any, **options: Any) -> Any:
+        try:
+            return change(file, *arguments, **options)
+        except BaseException as error:
+            file._gaps.append(None)
+            file._excuse_gap(error, arguments[0] if arguments else options.get("data"))
+            raise
+
+    return cast(Method, call)
+
+
 class Draft(File):
     """A file of a transaction. It is written under a hidden name, and renamed at the commit."""
 
@@ -103,9 +122,15 @@ class Draft(File):
             self._failure = failure
             raise
 
-    def _excuse_gap(self, error: BaseException) -> None:
-        """A commit is automatic, so it must fail even if the program has caught the error."""
-        self._gaps -= is_misuse(error)
+    # A commit is automatic, so it must fail after a failed change, even if the program has caught the error.
+
+    pwrite = _leaves_gap(File.pwrite)
+    append = _leaves_gap(File.append)
+    truncate = _leaves_gap(File.truncate)
+
+    def _excuse_gap(self, error: BaseException, data: object) -> None:
+        if is_misuse(self, error, data):
+            self._gaps.pop()
 
     def finish(self) -> None:
         """A draft that is open stays open, for the sake of buffers that the program has put around it."""

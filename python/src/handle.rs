@@ -44,7 +44,7 @@ impl Handle {
     }
 
     /// Returns the number of bytes, which is all of them.
-    fn write(&self, python: Python<'_>, offset: u64, data: &Bound<'_, PyAny>) -> PyResult<usize> {
+    pub fn write(&self, python: Python<'_>, offset: u64, data: &Bound<'_, PyAny>) -> PyResult<usize> {
         let memory = Memory::of(data)?;
         let bytes = memory.bytes();
         if !bytes.is_empty() {
@@ -54,7 +54,7 @@ impl Handle {
     }
 
     /// Returns where the bytes went, and their number.
-    fn append(&self, python: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<(u64, usize)> {
+    pub fn append(&self, python: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<(u64, usize)> {
         let memory = Memory::of(data)?;
         let bytes = memory.bytes();
         Ok((self.change(python, || self.backend.client()?.append(self.handle, bytes))?, bytes.len()))
@@ -142,40 +142,4 @@ impl Handle {
             change()
         })
     }
-}
-
-/// `File.write`: writes at the file's position, or appends, and moves that position past the bytes.
-///
-/// Python code could not do this, because a signal handler can run between any two of its steps. One that wrote would find
-/// the old position, and one that raised would make a buffer around the file store its bytes again.
-#[pyfunction]
-pub fn write(file: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>) -> PyResult<usize> {
-    let python = file.py();
-    let position = intern!(python, "_position");
-    let write_locked = || -> PyResult<usize> {
-        let (handle, data, appends): (Bound<'_, Handle>, Bound<'_, PyAny>, bool) =
-            file.call_method1(intern!(python, "_prepare_write"), (data,))?.extract()?;
-        file.setattr(intern!(python, "_has_changed"), true)?;
-        let (offset, length) = if appends {
-            handle.get().append(python, &data)?
-        } else {
-            let offset = file.getattr(position)?.extract()?;
-            (offset, handle.get().write(python, offset, &data)?)
-        };
-        file.setattr(position, offset + length as u64)?;
-        Ok(length)
-    };
-    let outcome = file.call_method0(intern!(python, "_lock")).and_then(|lock| {
-        lock.call_method0(intern!(python, "acquire"))?;
-        let outcome = write_locked();
-        lock.call_method0(intern!(python, "release"))?;
-        outcome
-    });
-    if let Err(error) = &outcome {
-        // It is counted first, because a further signal can end the Python code that finds it harmless.
-        let gaps = intern!(python, "_gaps");
-        file.setattr(gaps, file.getattr(gaps)?.add(1)?)?;
-        file.call_method1(intern!(python, "_excuse_gap"), (error.value(python),))?;
-    }
-    outcome
 }

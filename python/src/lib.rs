@@ -19,17 +19,22 @@ mod process;
 mod session;
 mod sigterm;
 mod status;
+mod writing;
 
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
     use crate::batch::read;
     #[pymodule_export]
-    use crate::handle::{Handle, write};
+    use crate::handle::Handle;
     #[pymodule_export]
     use crate::process::{is_inherited, leave};
     #[pymodule_export]
     use crate::session::{Session, serve_proxy};
+    #[pymodule_export]
+    use crate::sigterm::set_python_handler;
+    #[pymodule_export]
+    use crate::writing::{bind_write, compress, write};
 
     #[pymodule_init]
     fn start(python: pyo3::Python<'_>) -> pyo3::PyResult<()> {

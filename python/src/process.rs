@@ -158,8 +158,11 @@ extern "C" fn at_exit() {
 
 /// A program that SIGTERM is ending must not exit first, with a status of success.
 fn close_to_exit(max_stall: Duration) {
+    // As it finalises, Python puts back the default in place of the program's handler.
+    sigterm::claim();
     sigterm::await_outcome();
     close_all(max_stall);
+    sigterm::await_outcome();
 }
 
 pub fn close_all(max_stall: Duration) {

@@ -14,7 +14,7 @@ use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{mem, ptr};
 
 use libc::{SA_RESETHAND, SA_SIGINFO, SIG_DFL, SIG_IGN, SIGTERM, sigaction, sighandler_t, siginfo_t};
@@ -26,12 +26,17 @@ use crate::process::{self, MAX_ABRUPT_STALL};
 type InformedHandler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Far longer than Python waits before it asks a thread for the interpreter's lock. The wait must end, because the signal
+/// may have interrupted a thread that holds a lock which saving needs.
+const MAX_HANDLER_WAIT: Duration = Duration::from_secs(1);
 /// The start of a `siginfo_t`, up to the sender's process, user and value.
 const SENDER_WORDS: usize = 8;
 
 /// The thread that saves the writes, and its process.
 static TERMINATOR: OnceLock<(Thread, u32)> = OnceLock::new();
 static IS_FATAL: AtomicBool = AtomicBool::new(false);
+/// The interpreter's lock has been taken for good.
+static IS_HALTED: AtomicBool = AtomicBool::new(false);
 /// A signal for [`FOREIGN`] has come, and has yet to be passed on.
 static IS_HELD: AtomicBool = AtomicBool::new(false);
 /// The terminator has yet to save the writes for it.
@@ -49,8 +54,18 @@ pub fn watch() {
     }
 }
 
-/// Call before each write. Python does not know of our handler, so a program that removes one of its own puts back the
-/// default.
+/// Stands in for `_signal.signal`, which is `setter`. Python does not know of our handler, so a program that removes one of
+/// its own puts back the default.
+#[pyfunction]
+pub fn set_python_handler<'py>(
+    setter: &Bound<'py, PyAny>,
+    number: &Bound<'py, PyAny>,
+    handler: &Bound<'py, PyAny>,
+) -> PyResult<Bound<'py, PyAny>> {
+    setter.call1((number, handler)).inspect(|_| claim())
+}
+
+/// Call before each write, because native code may have changed the signal's action.
 pub fn claim() {
     let is_needed = !process::is_inherited() && !IS_FATAL.load(SeqCst);
     let Some(&(_, owner)) = TERMINATOR.get().filter(|_| is_needed) else { return };
@@ -108,10 +123,18 @@ fn terminator() -> Option<&'static Thread> {
     TERMINATOR.get().filter(|(_, owner)| *owner == std::process::id()).map(|(thread, _)| thread)
 }
 
+/// Holds its thread back until the interpreter has been stopped. If this thread has the interpreter's lock, it returns with
+/// a request for that lock pending, and gives it up before the program's next call.
 extern "C" fn before_default(_: c_int) {
     let Some(terminator) = terminator() else { return terminate() };
-    IS_FATAL.store(true, SeqCst);
+    if IS_FATAL.swap(true, SeqCst) {
+        return;
+    }
     terminator.unpark();
+    let deadline = Instant::now() + MAX_HANDLER_WAIT;
+    while !IS_HALTED.load(SeqCst) && Instant::now() < deadline {
+        thread::sleep(POLL_INTERVAL);
+    }
 }
 
 /// Runs twice for each signal: as it arrives, and when the terminator has sent it again.
@@ -164,10 +187,17 @@ fn await_signals() {
             thread::park();
         }
     }
-    // The program's calls to other file systems stop too, as soon as the interpreter changes threads.
-    let _ = thread::Builder::new().name("halting".into()).spawn(|| Python::try_attach(|_| await_outcome()));
+    let _ = thread::Builder::new().name("halting".into()).spawn(halt_interpreter);
     process::close_all(MAX_ABRUPT_STALL);
     terminate();
+}
+
+/// Stops the program's calls to other file systems too.
+fn halt_interpreter() {
+    Python::try_attach(|_| {
+        IS_HALTED.store(true, SeqCst);
+        await_outcome();
+    });
 }
 
 fn terminate() {
@@ -181,7 +211,7 @@ fn send_again() {
 }
 
 fn set_handler(handler: sighandler_t) {
-    // SAFETY: our handlers only set flags and wake a thread, which takes no lock.
+    // SAFETY: our handlers only set flags, sleep and wake a thread, which takes no lock.
     unsafe { libc::signal(SIGTERM, handler) };
 }
 

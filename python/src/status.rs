@@ -51,17 +51,20 @@ pub struct Original {
 
 /// What meta compares with a `stat_result`, before it removes the source of a move.
 pub fn as_copied(status: &Bound<'_, PyAny>) -> PyResult<Copied> {
-    let (mode, time_ns): (u32, i128) =
-        (status.getattr("st_mode")?.extract()?, status.getattr("st_mtime_ns")?.extract()?);
-    let modified = Timestamp {
-        seconds: time_ns.div_euclid(NANOSECONDS) as i64,
-        nanoseconds: time_ns.rem_euclid(NANOSECONDS) as u32,
+    let time = |name: &str| -> PyResult<Timestamp> {
+        let time_ns: i128 = status.getattr(name)?.extract()?;
+        Ok(Timestamp {
+            seconds: time_ns.div_euclid(NANOSECONDS) as i64,
+            nanoseconds: time_ns.rem_euclid(NANOSECONDS) as u32,
+        })
     };
-    let contents = (status.getattr("st_size")?.extract()?, modified);
+    let mode: u32 = status.getattr("st_mode")?.extract()?;
+    let contents = (status.getattr("st_size")?.extract()?, time("st_mtime_ns")?);
     Ok(Copied {
         inode: InodeId(status.getattr("st_ino")?.extract()?),
         permissions: (mode & 0o7777) as u16,
         contents: (mode & libc::S_IFMT != libc::S_IFDIR).then_some(contents),
+        changed: Some(time("st_ctime_ns")?),
     })
 }
 

@@ -137,3 +137,13 @@ def test_a_move_between_volumes_keeps_a_source_whose_attributes_have_changed(
     monkeypatch.setattr(fs.client, "rename", publish_and_change)
     assert pytest.raises(OSError, fs.mv, f"{home}/f", f"/volume-1{home}").value.errno == errno.EBUSY
     assert fs.cat_file(f"{home}/f") == b"contents"
+
+
+def test_a_copy_honours_its_options(fs: Any, home: str) -> None:
+    fs.pipe({f"{home}/new": b"new", f"{home}/old": b"old"})
+    with pytest.raises(FileExistsError):
+        fs.copy(f"{home}/new", f"{home}/old", mode="create")
+    fs.copy(f"{home}/new", f"{home}/old", autocommit=False)
+    before = fs.cat_file(f"{home}/old")
+    fs.transaction.complete()
+    assert (before, fs.cat_file(f"{home}/old")) == (b"old", b"new")

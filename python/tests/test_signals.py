@@ -1,7 +1,11 @@
 """Signals and exits lose no write in silence, and let nothing happen that they should have stopped."""
 
+import contextlib
 import errno
+import gc
+import itertools
 import signal
+import sys
 import time
 from pathlib import Path
 from typing import Any
@@ -260,3 +264,87 @@ def test_ctrl_c_works_after_another_thread_has_put_back_the_packages_handler(
             sys.exit(3)
     """
     assert interpreter(program, f"{home}/f").wait(60) == 3
+
+
+RESTORING_HANDLER = """
+        def pass_on(number, _):
+            signal.signal(number, signal.SIG_DFL)
+            os.kill(os.getpid(), number)
+        signal.signal(signal.SIGTERM, pass_on)
+"""
+
+
+@pytest.mark.parametrize("handler", ["", RESTORING_HANDLER], ids=["default", "restored"])
+def test_sigterm_saves_the_writes_and_stops_the_next_call_to_another_file_system(
+    home: str, mounted: list[Path], tmp_path: Path, handler: str
+) -> None:
+    program = f"""{handler}
+        file = client.open(path, "wb")
+        file.write(b"unsynced")
+        os.kill(os.getpid(), signal.SIGTERM)
+        os.mkdir(sys.argv[2])
+    """
+    assert interpreter(program, f"{home}/f", tmp_path / "published").wait(60) == -signal.SIGTERM
+    assert list(tmp_path.iterdir()) == []
+    assert (mounted[0] / "f").read_bytes() == b"unsynced"
+
+
+@pytest.mark.parametrize("kind", [ValueError, TimeoutError])
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_an_exception_at_any_step_of_a_flush_loses_no_text_in_silence(
+    fs: Any, home: str, kind: type[Exception], compression: str | None
+) -> None:
+    """A tracer raises where a signal handler can: at the start of each function."""
+
+    def raise_at_step(*_: object) -> None:
+        if next(steps) == step:
+            raise kind
+
+    for step in itertools.count():
+        file, steps = fs.open(f"{home}/{step}", "w", compression=compression), itertools.count()
+        file.write("line")
+        gc.collect()  # A finaliser would swallow the exception.
+        with contextlib.suppress(kind):
+            sys.settrace(raise_at_step)
+            file.flush()
+            sys.settrace(None)
+        try:
+            file.close()
+        except OSError as error:
+            assert error.errno == errno.EIO
+        else:
+            assert fs.cat_file(f"{home}/{step}", compression=compression) == b"line", f"step {step}"
+        if next(steps) <= step:
+            break
+    assert step > 3
+
+
+def test_a_broken_connection_does_not_kill_a_program_that_gives_sigpipe_its_default(
+    lab: Any, home: str, mounted: list[Path]
+) -> None:
+    program = """
+        import contextlib, ctypes, socket
+        signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+        client.mkdir(f"{path}/before")
+        print("connected")
+        input()
+        for descriptor in range(3, 100):
+            with contextlib.suppress(OSError):
+                if (connection := socket.socket(fileno=descriptor)).family == socket.AF_INET:
+                    ctypes.CDLL(None).shutdown(descriptor, socket.SHUT_WR)
+                connection.detach()
+        print("broken")
+        client.mkdir(f"{path}/after")
+    """
+    process = interpreter(program, home)
+    assert process.stdout.readline() == "connected\n"
+    # A running server would close its end, and the client would learn of that by reading.
+    lab.run("pause", "meta-0")
+    try:
+        process.stdin.write("\n")
+        assert process.stdout.readline() == "broken\n"
+        time.sleep(1)
+    finally:
+        lab.run("resume", "meta-0")
+    assert process.wait(60) == 0
+    assert (mounted[0] / "after").is_dir()

@@ -1,13 +1,13 @@
-"""The open bugs of the Python package. Its other tests are in python/tests."""
+"""Tests of the Python package that need a lab of their own. Its other tests are in python/tests."""
 
+import errno
 import mmap
 import os
 from typing import Any
 
-from harness import HUNG, MIB, Lab, attempt, expect, known_issue, write_file
+from harness import MIB, Lab, attempt, expect, known_issue, wait_until, write_file
 
 
-@known_issue("move-between-volumes-drops-a-change-of-owner")
 def test_a_move_between_volumes_keeps_a_change_of_owner_that_comes_just_before_the_removal(lab: Lab) -> None:
     lab.up("--volumes=2")
     write_file(source := lab.path(0, "file"), b"contents")
@@ -23,7 +23,6 @@ def test_a_move_between_volumes_keeps_a_change_of_owner_that_comes_just_before_t
     expect(owner == 1234, f"the file belongs to {owner}")
 
 
-@known_issue("read-into-full-shared-memory-never-returns")
 def test_a_read_into_memory_that_cannot_be_filled_ends(lab: Lab) -> None:
     def read() -> None:
         os.ftruncate(memory := os.memfd_create("batch"), 4 * MIB)
@@ -33,10 +32,10 @@ def test_a_read_into_memory_that_cannot_be_filled_ends(lab: Lab) -> None:
 
     lab.up()
     write_file(lab.path(0, "shard"), b"x" * 16 * MIB)
-    expect(attempt(read, seconds=15) is not HUNG, "the read has not returned")
+    outcome = attempt(read, seconds=15)
+    expect(getattr(outcome, "errno", None) == errno.EFAULT, f"the read gives {outcome!r}")
 
 
-@known_issue("restored-handler-loses-writes-at-sigterm")
 def test_sigterm_saves_a_write_from_before_its_default_was_restored(lab: Lab) -> None:
     lab.up()
     program = (
@@ -48,7 +47,6 @@ def test_sigterm_saves_a_write_from_before_its_default_was_restored(lab: Lab) ->
     expect(found == b"line", f"the log has {found}")
 
 
-@known_issue("package-has-gaps-around-signals-and-transactions")
 def test_a_transaction_fails_if_a_pwrite_to_its_file_has(lab: Lab) -> None:
     def replace() -> None:
         with system.transaction:
@@ -59,3 +57,19 @@ def test_a_transaction_fails_if_a_pwrite_to_its_file_has(lab: Lab) -> None:
     system = lab.package().CatenaFileSystem()
     attempt(replace)
     expect(lab.path(0, "file").read_bytes() == b"old", "an empty file was committed")
+
+
+@known_issue("other-threads-run-on-after-sigterm")
+def test_sigterm_stops_a_thread_that_has_the_interpreters_lock(lab: Lab) -> None:
+    lab.up()
+    program = (
+        "import catena, ctypes, os, signal, sys, threading\n"
+        "file = catena.Client().open('/log', 'wb'); file.write(b'line'); libc = ctypes.PyDLL(None)\n"
+        "def publish():\n"
+        "    libc.kill(int(sys.argv[1]), signal.SIGSTOP); libc.usleep(500_000)\n"
+        "    libc.kill(os.getpid(), signal.SIGTERM); libc.mkdir(sys.argv[2].encode(), 0o700)\n"
+        "sys.setswitchinterval(100); threading.Thread(target=publish).start()"
+    )
+    job = lab.spawn_python(program, lab.pid("meta-0"), published := lab.scratch / "published")
+    wait_until(lambda: job.has_ended() or published.exists(), "the job ends")
+    expect(not published.exists(), "the job made a directory after SIGTERM")

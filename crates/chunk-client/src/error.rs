@@ -11,6 +11,9 @@ pub enum Error {
     TimedOut(String),
     #[error("the call was cancelled")]
     Cancelled,
+    /// As when it maps a file on a full tmpfs, or one that has been shortened.
+    #[error("the caller's buffer cannot be filled")]
+    BadMemory,
     /// `Absent`, `Fenced`, `NoSpace`, `TooFewCopies`, `Invalid` or `Forbidden`.
     #[error("chain {chain} refused: {refusal}")]
     Refused { chain: ChainId, refusal: Refusal },

@@ -113,6 +113,7 @@ impl From<catena_chunk_client::Error> for Error {
             Some(Refusal::NoSpace) => Errno::NOSPC,
             Some(Refusal::Forbidden) => Errno::ACCESS,
             None if error == catena_chunk_client::Error::Cancelled => Errno::INTR,
+            None if error == catena_chunk_client::Error::BadMemory => Errno::FAULT,
             _ => Errno::IO,
         };
         Self { errno, reason: Reason::Chain(Box::new(error)) }

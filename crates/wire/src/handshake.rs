@@ -25,6 +25,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::encoding::{decode, encode};
 use crate::error::malformed;
+use crate::no_sigpipe::NoSigpipe;
 use crate::shares::{ClientConnections, CountedConnection};
 use crate::{Claims, Endpoint, Error, PROTOCOL_VERSION, Peer, RENEW, check_protocol_version};
 
@@ -33,7 +34,7 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
-pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
+pub(crate) type Stream = tokio_rustls::TlsStream<NoSigpipe<TcpStream>>;
 
 /// The dialer's first message inside TLS.
 #[derive(Serialize, Deserialize)]
@@ -113,7 +114,7 @@ pub(crate) async fn dial(
         expect_greeting(&mut socket, credentials.cluster()).await?;
         was_greeted = true;
         let connector = TlsConnector::from(credentials.keys().dialing.clone());
-        let mut stream = Stream::from(connector.connect(credentials.server_name(), socket).await?);
+        let mut stream = Stream::from(connector.connect(credentials.server_name(), NoSigpipe(socket)).await?);
         send(&mut stream, &Hello { protocol_version: PROTOCOL_VERSION, purpose }).await?;
         let Acceptance { protocol_version, terms } = receive(&mut stream).await?;
         let peer = identify(&stream, address, protocol_version)?;
@@ -190,8 +191,9 @@ pub(crate) async fn accept(
     let credentials = &endpoint.credentials;
     socket.write_all(&greeting(credentials.cluster())).await?;
     expect_greeting(&mut socket, credentials.cluster()).await?;
-    let mut stream =
-        Stream::from(TlsAcceptor::from(credentials.keys().accepting.clone()).accept(socket).await?);
+    let mut stream = Stream::from(
+        TlsAcceptor::from(credentials.keys().accepting.clone()).accept(NoSigpipe(socket)).await?,
+    );
     let Hello { protocol_version, purpose } = receive(&mut stream).await?;
     let peer = identify(&stream, address, protocol_version)?;
 

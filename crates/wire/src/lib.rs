@@ -32,6 +32,7 @@ mod lane;
 mod listener;
 pub mod manager;
 pub mod meta;
+mod no_sigpipe;
 mod priority;
 mod protocol;
 pub mod room;

@@ -195,7 +195,7 @@ async fn run<S: Service, H: Handler<S>>(
 
 /// A socket's events go to the runtime on which it was made, whichever runtime's task awaits them.
 fn move_to_this_runtime(stream: &mut Stream) -> io::Result<()> {
-    let socket = stream.get_mut().0;
+    let socket = &mut stream.get_mut().0.0;
     *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
     Ok(())
 }

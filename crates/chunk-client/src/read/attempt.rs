@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use catena_types::{Member, Refusal};
 use catena_wire::storage::{Read, Request, Response};
+use rustix::io::Errno;
 
 use super::Outcome;
 use super::body::{Body, Progress};
@@ -23,6 +24,8 @@ pub enum AttemptOutcome {
     Mismatch,
     /// The lane failed, or the server's reply did not fit the request.
     Broken,
+    /// The kernel could not store to the caller's memory, which is no fault of the replica's.
+    BadDestination,
 }
 
 /// A read's share of a target's load, held for as long as the read lasts.
@@ -86,7 +89,10 @@ impl<'a> Attempt<'a> {
     }
 
     pub fn advance(&mut self, destination: &mut [u8], destination_is_free: bool) -> Option<AttemptOutcome> {
-        self.try_advance(destination, destination_is_free).unwrap_or(Some(AttemptOutcome::Broken))
+        self.try_advance(destination, destination_is_free).unwrap_or_else(|error| {
+            let is_ours = Errno::from_io_error(&error) == Some(Errno::FAULT);
+            Some(if is_ours { AttemptOutcome::BadDestination } else { AttemptOutcome::Broken })
+        })
     }
 
     fn try_advance(&mut self, destination: &mut [u8], is_free: bool) -> io::Result<Option<AttemptOutcome>> {
@@ -143,7 +149,7 @@ impl<'a> Attempt<'a> {
             (AttemptOutcome::Answered(_) | AttemptOutcome::Refused(_) | AttemptOutcome::Overloaded(_), _) => {
                 self.call.finish()
             }
-            (AttemptOutcome::Mismatch, _) => {}
+            (AttemptOutcome::Mismatch | AttemptOutcome::BadDestination, _) => {}
             (AttemptOutcome::Broken, _) => self.call.request_probe(),
         }
     }

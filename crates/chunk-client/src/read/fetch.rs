@@ -116,6 +116,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
                 self.overloaded.push((readers, member));
                 return Ok(None);
             }
+            AttemptOutcome::BadDestination => return Err(Error::BadMemory),
             AttemptOutcome::Mismatch => self.suspect(member, read.verify),
             AttemptOutcome::Refused(refusal @ (Refusal::Invalid | Refusal::Forbidden)) => {
                 return Err(Error::Refused { chain: self.chain.id, refusal });

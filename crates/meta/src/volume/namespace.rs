@@ -326,9 +326,14 @@ impl Volume {
             // Its writers may have changes that they have not published.
             self.quiesce(inode, None)?;
         }
-        let Record { permissions, size, modified, .. } = self.tree.inodes[&inode].record;
+        let Record { permissions, size, modified, changed, .. } = self.tree.inodes[&inode].record;
+        let changed = copied.changed.and(Some(changed));
         let contents = (kind != Kind::Directory).then_some((size, modified));
-        if *copied == (Copied { inode, permissions, contents }) { Ok(()) } else { Err(Error::Changed.into()) }
+        if *copied == (Copied { inode, permissions, contents, changed }) {
+            Ok(())
+        } else {
+            Err(Error::Changed.into())
+        }
     }
 
     /// If `directory` is being emptied from its oldest entry on, as by `rm -r`, recalls the next files' names

@@ -355,8 +355,8 @@ impl Connection {
         service: &str,
     ) -> String {
         // Closing discards what is unsent, so that a healed network does not deliver it minutes later.
-        let _ = SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO));
-        tune_for_control(stream.get_ref().0);
+        let _ = SockRef::from(&stream.get_ref().0.0).set_linger(Some(Duration::ZERO));
+        tune_for_control(&stream.get_ref().0.0);
         let (reader, writer) = tokio::io::split(stream);
         let outcome = tokio::select! {
             biased;

@@ -82,7 +82,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
     }
 
     pub async fn serve(self, stream: Stream, peer: Peer) {
-        tune_for_control(stream.get_ref().0);
+        tune_for_control(&stream.get_ref().0.0);
         let (reader, writer) = tokio::io::split(stream);
         let (outbox, outbox_writer) = Outbox::new(S::MAX_FRAME_BYTES);
         let (own, budget) = (Semaphore::new(OWN_REPLY_BYTES).into(), self.reply_budget.clone());

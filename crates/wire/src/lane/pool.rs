@@ -146,7 +146,7 @@ impl LanePool {
         self.with_interfaces(server, |known| known.record_attempt(ip, outcome.is_ok(), Instant::now()));
         let mut established =
             outcome.inspect_err(|error| tracing::info!(%server, "avoiding an interface: {error}")).ok()?;
-        crate::endpoint::close_when_silent(established.stream.get_ref().0);
+        crate::endpoint::close_when_silent(&established.stream.get_ref().0.0);
         established.peer.address = server;
         Some(established)
     }

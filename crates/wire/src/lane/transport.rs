@@ -10,6 +10,7 @@ use rustls::Connection;
 
 use crate::error::malformed;
 use crate::handshake::{Established, Stream};
+use crate::no_sigpipe::NoSigpipe;
 
 static MOVED_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -35,7 +36,7 @@ impl Transport {
                 (socket, Connection::from(tls))
             }
         };
-        Ok(Self { socket: socket.into_std()?, tls: established.encrypted.then(|| tls.into()) })
+        Ok(Self { socket: socket.0.into_std()?, tls: established.encrypted.then(|| tls.into()) })
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -60,14 +61,14 @@ impl Transport {
         }
         match &mut self.tls {
             Some(tls) => tls.writer().write_vectored(parts),
-            None => progress(self.socket.write_vectored(parts)),
+            None => progress(NoSigpipe(&self.socket).write_vectored(parts)),
         }
     }
 
     /// True once TLS holds nothing back.
     pub fn try_flush(&mut self) -> io::Result<bool> {
         while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
-            if progress(tls.write_tls(&mut self.socket))? == 0 {
+            if progress(tls.write_tls(&mut NoSigpipe(&self.socket)))? == 0 {
                 return Ok(false);
             }
         }
@@ -84,7 +85,7 @@ impl Transport {
     pub fn try_lend(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
         assert!(!self.is_encrypted());
         let lent = super::lend::try_send(self.socket.as_fd(), parts);
-        progress(lent.unwrap_or_else(|| self.socket.write_vectored(parts)))
+        progress(lent.unwrap_or_else(|| NoSigpipe(&self.socket).write_vectored(parts)))
     }
 
     pub fn try_receive(&mut self, buffers: &mut [IoSliceMut<'_>]) -> io::Result<usize> {

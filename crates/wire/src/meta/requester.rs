@@ -39,6 +39,8 @@ pub struct Copied {
     pub permissions: u16,
     /// The size and the time of the last modification. `None` for a directory, which the move itself empties.
     pub contents: Option<(u64, Timestamp)>,
+    /// The time of the last change, which covers the owner and the extended attributes. 0.2.0 sends none.
+    pub changed: Option<Timestamp>,
 }
 
 /// All that the checks on a rename or a removal read from an inode.
