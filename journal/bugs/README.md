@@ -14,10 +14,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
 | [A neighbour's lock lets a program that has lost its own lock truncate the file](neighbours-lock-admits-a-late-truncate.md) | lost data |
 | [An old meta leader deleted the chunks of restored files](old-leader-deleted-restored-files.md) | lost data |
-| [The Python package can still publish part of a file](package-has-gaps-around-signals-and-transactions.md) | lost data |
 | [After a restore, a file that was replaced by rename has lost both its versions](restore-loses-a-file-replaced-by-rename.md) | lost data |
 | [A restore replaced a running volume if the manager restarted](restore-replaced-a-running-volume.md) | lost data |
-| [SIGTERM loses writes after a program has restored its default](restored-handler-loses-writes-at-sigterm.md) | lost data |
 | [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
 | [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
@@ -32,6 +30,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`link` of an existing file gives `ENOENT` beside appends and `stat` calls](link-of-a-growing-file-gives-enoent.md) | wrong answer |
 | [The lists of damaged files can name intact ones](lists-of-damaged-files-name-intact-ones.md) | wrong answer |
 | [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
+| [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
 | [`getcwd` gives `ENOENT` after a rename on its own host](own-rename-beside-a-lookup-breaks-getcwd.md) | wrong answer |
 | [A read-only mapping gives old bytes for ever after an orderly stop of its mount](read-only-mapping-outlives-its-mount.md) | wrong answer |
 | [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
@@ -43,7 +42,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One client can claim every volume's room](client-can-claim-all-the-room.md) | security |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
-| [A directory's snapshots are listed without read permission](snapshots-are-listed-without-read-permission.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [An asynchronous overwrite, a truncate and a page fault hang a file](asynchronous-write-truncate-and-fault-deadlock.md) | hang or crash |
 | [One witness with a damaged record stops a volume](damaged-witness-stops-a-volume.md) | hang or crash |
@@ -55,14 +53,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a restore, a manager on the old etcd is not refused](manager-on-the-old-store-leads-for-ever.md) | hang or crash |
 | [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
 | [`mmap` on a mount deadlocks with the same process's Python client](mmap-deadlocks-with-the-package.md) | hang or crash |
-| [A mount ends if its serving process is killed while its credentials are expired](mount-ends-if-killed-with-expired-credentials.md) | hang or crash |
-| [A mount hangs if its log does not drain](mount-hangs-behind-its-log.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
-| [A read into shared memory that is full never returns](read-into-full-shared-memory-never-returns.md) | hang or crash |
-| [A remount succeeds although the new process cannot serve](replacement-is-not-checked-before-it-serves.md) | hang or crash |
-| [A passing error at boot stops a server for good](server-stays-down-after-a-late-address.md) | hang or crash |
-| [A server's death kills a Python job that does not ignore `SIGPIPE`](sigpipe-kills-a-job-when-a-server-dies.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [A backup replaces the symbolic link or FIFO that it is sent to](backup-replaces-a-link.md) | broken promise |
@@ -132,7 +124,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [A mapping can stay stale on a host whose mount is frozen or dead](mapping-stays-stale-on-a-cut-off-host.md) | wrong answer |
-| [A move between volumes can drop a change of owner or of extended attributes](move-between-volumes-drops-a-change-of-owner.md) | wrong answer |
 | [An `RWF_NOAPPEND` write is appended](noappend-write-is-appended.md) | wrong answer |
 | [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
 | [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
@@ -263,6 +254,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An outage of meta cost a volume's only host its unsynced writes](outage-of-meta-cost-the-only-host-its-writes.md) | lost data |
 | [Other hosts were not told of dropped writes if a grant overtook the owner's release](overtaken-release-hid-dropped-writes.md) | lost data |
 | [A host's own write called off a raise of the remembered size](own-write-called-off-a-raise.md) | lost data |
+| [The Python package could publish part of a file](package-has-gaps-around-signals-and-transactions.md) | lost data |
 | [Python: an append left a zip archive unreadable](python-append-spoiled-a-zip-archive.md) | lost data |
 | [Python: a move between volumes dropped owners, times and extended attributes](python-move-dropped-attributes.md) | lost data |
 | [Python: a move in a failed transaction deleted the only copy](python-move-in-a-failed-transaction-deleted-the-file.md) | lost data |
@@ -280,6 +272,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A repair overlooked a former member's last acknowledged write](repair-overlooked-a-staged-version.md) | lost data |
 | [A holder that asked for its `flock` lock again did not learn that it had lost it](repeated-flock-hid-a-lost-lock.md) | lost data |
 | [A restore destroyed bytes that had survived](restore-destroyed-bytes-that-survived.md) | lost data |
+| [SIGTERM loses writes after a program has restored its default](restored-handler-loses-writes-at-sigterm.md) | lost data |
 | [`restore table` erased the servers that the backup lacked](restored-table-erased-the-new-servers.md) | lost data |
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
 | [A resync overwrote good copies of a block with a corrupt one](resync-overwrote-good-blocks.md) | lost data |
@@ -352,6 +345,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mapping can show bytes that its own host's `read` has already seen changed, while that change is stalled](mapping-lags-behind-a-punch-in-progress.md) | wrong answer |
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
+| [A move between volumes can drop a change of owner or of extended attributes](move-between-volumes-drops-a-change-of-owner.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |
 | [A repair took an old block that only had the same checksum](old-block-with-the-same-checksum-was-served.md) | wrong answer |
 | [An old copy that is ahead of the other members hides the rollback](old-copy-that-is-ahead-hides-a-rollback.md) | wrong answer |
@@ -429,6 +423,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`catena credentials revoke` accepted a mistyped ID without a word](revoke-accepted-a-mistyped-id.md) | security |
 | [A server's credentials could not be revoked](server-credentials-could-not-be-revoked.md) | security |
 | [One read-only client takes all of a storage server's threads](slow-lanes-take-all-of-a-servers-threads.md) | security |
+| [A directory's snapshots are listed without read permission](snapshots-are-listed-without-read-permission.md) | security |
 | [A user who starved her own thread could take all of a mount's threads](starved-caller-took-all-the-threads.md) | security |
 | [A truncate hid another host's `chmod`](truncate-hid-another-hosts-chmod.md) | security |
 | [832 bytes from another volume's client hang a volume's appends](unsent-frames-hang-a-volumes-appends.md) | security |
@@ -481,6 +476,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [During an upgrade, meta waited 5 s for storage servers that were up](meta-waited-for-servers-of-the-previous-release.md) | hang or crash |
 | [After a power cut, meta waited for servers and drives that were lost long before](meta-waited-for-witnesses-lost-long-ago.md) | hang or crash |
 | [`mmap` and `pwrite` of one file in two threads deadlock](mmap-and-pwrite-deadlock.md) | hang or crash |
+| [A mount ends if its serving process is killed while its credentials are expired](mount-ends-if-killed-with-expired-credentials.md) | hang or crash |
+| [A mount hangs if its log does not drain](mount-hangs-behind-its-log.md) | hang or crash |
 | [Moving a drive, as documented, locks out the server that gets it](moved-drive-locks-out-its-new-server.md) | hang or crash |
 | [One `msync` blocked other files' page faults and lock releases](msync-blocks-other-files.md) | hang or crash |
 | [Mappings and backups failed in a cluster that was half upgraded](new-requests-failed-in-a-half-upgraded-cluster.md) | hang or crash |
@@ -495,6 +492,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a forked child could hang in its first read](python-child-hung-in-its-first-read.md) | hang or crash |
 | [Python: `put` never returned if its source became shorter](python-put-of-a-shrinking-file-hung.md) | hang or crash |
 | [Read-ahead blocks a drop of pages, and so every page fault](read-ahead-blocks-a-drop-of-pages.md) | hang |
+| [A read into shared memory that is full never returns](read-into-full-shared-memory-never-returns.md) | hang or crash |
 | [Python: a read into the file's own mapping never ended](read-into-the-files-own-mapping-never-ended.md) | hang or crash |
 | [After `mount -o remount,ro`, a file that another host shortens cannot be read](read-only-remount-breaks-shortened-files.md) | hang or crash |
 | [A read never returned while other hosts stored to a mapping of its file](read-starves-beside-mapped-stores.md) | hang or crash |
@@ -504,6 +502,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A refused `drive remove` has removed the drive](refused-drive-remove-removes-the-drive.md) | hang or crash |
 | [Relayed writes stopped for good when a chain's head changed](relay-with-old-chain-table.md) | hang or crash |
 | [`catena remount` hung a mount that its program was stored on](remount-hangs-the-mount-that-holds-its-program.md) | hang or crash |
+| [A remount succeeds although the new process cannot serve](replacement-is-not-checked-before-it-serves.md) | hang or crash |
 | [After its member restarted, writes to a chain on full drives waited instead of failing](restart-made-writes-to-a-full-chain-wait.md) | hang or crash |
 | [A restarted meta server did not stand by while chains were unproven](restarted-meta-did-not-stand-by.md) | hang |
 | [`restore table` never hears a server that has a failed drive](restore-table-ignores-a-server-with-a-failed-drive.md) | hang or crash |
@@ -513,6 +512,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`sendfile` of a file's last page could give `EINTR` for ever](sendfile-of-the-last-page-never-ended.md) | hang or crash |
 | [A log that decoded but made no sense stopped each meta leader in turn](senseless-log-stops-each-meta-leader.md) | hang or crash |
 | [A server that listened on IPv6 could not reach etcd on IPv4](server-on-ipv6-could-not-reach-etcd.md) | hang or crash |
+| [A passing error at boot stops a server for good](server-stays-down-after-a-late-address.md) | hang or crash |
+| [A server's death kills a Python job that does not ignore `SIGPIPE`](sigpipe-kills-a-job-when-a-server-dies.md) | hang or crash |
 | [A slow link from a leader to etcd left no leader](slow-link-to-etcd-left-no-leader.md) | hang or crash |
 | [A slow read of a shared file never returned](slow-read-of-shared-file-never-returned.md) | hang or crash |
 | [One stalled range lease blocked all of a host's recalls](stalled-range-used-up-recall-threads.md) | hang or crash |

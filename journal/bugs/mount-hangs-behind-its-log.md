@@ -1,6 +1,6 @@
 # A mount hangs if its log does not drain
 
-**Status:** open. **Kind:** hang or crash. **Area:** hangs and stalls.
+**Status:** fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
 
 **How it showed.** A mount logged to a full pipe, and the meta leader was killed. Calls still hung after 95 s. The lease was lost, and a write that had returned was dropped.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Only servers queue their logs (`catena/src/logging.rs`), and the thread that keeps a session alive logs.
 
-**Fix.** None has been built. Queue a mount's log too.
+**Fix.** A mount queues its log as servers do.
 
-**Test.** `test_a_mount_whose_log_does_not_drain_outlives_a_restart_of_meta` in `testing/regressions/test_restarts_of_mounts.py` is expected to fail.
+**Cost.** A thread in each of the mount's processes. Once 4,096 lines are waiting, further ones are dropped.
+
+**Test.** `test_a_mount_whose_log_does_not_drain_outlives_a_restart_of_meta` in `testing/regressions/test_restarts_of_mounts.py`.

@@ -1,6 +1,6 @@
 # A directory's snapshots are listed without read permission
 
-**Status:** open. **Kind:** security. **Area:** security.
+**Status:** fixed. **Kind:** security. **Area:** security.
 
 **How it showed.** A directory had mode 711. Another user's `ls DIR/.snapshots` gave the snapshots' names.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `.snapshots` always has mode 555 (`meta/src/volume/snapshots/mod.rs`).
 
-**Fix.** None has been built. Take its owner and its read bits from the directory.
+**Fix.** Meta reports it with the live directory's owners and read bits, so existing snapshots are covered too. A `chmod` or `chown` of the directory also recalls the leases on it.
 
-**Test.** `test_a_user_who_may_not_read_a_directory_cannot_list_its_snapshots` in `testing/regressions/test_rights.py` is expected to fail.
+**Cost.** That recall.
+
+**Test.** `test_a_user_who_may_not_read_a_directory_cannot_list_its_snapshots` in `testing/regressions/test_rights.py`.

@@ -63,7 +63,6 @@ def build(lab: Lab, code: str, *flags: str) -> Path:
     return source.with_suffix("")
 
 
-@known_issue("replacement-is-not-checked-before-it-serves")
 def test_a_remount_to_a_process_that_cannot_serve_leaves_a_working_mount(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")
@@ -75,7 +74,6 @@ def test_a_remount_to_a_process_that_cannot_serve_leaves_a_working_mount(lab: La
     expect(found == b"data", f"the remount exits with {remount.status}, and a read gives {found!r}")
 
 
-@known_issue("mount-hangs-behind-its-log")
 def test_a_mount_whose_log_does_not_drain_outlives_a_restart_of_meta(lab: Lab) -> None:
     lab.up(mounts=1)
     point, fifo = lab.scratch / "host", lab.scratch / "fifo"
@@ -94,7 +92,6 @@ def test_a_mount_whose_log_does_not_drain_outlives_a_restart_of_meta(lab: Lab) -
     expect(outcome is None, f"a write gives {outcome!r}")
 
 
-@known_issue("mount-ends-if-killed-with-expired-credentials")
 def test_a_mount_that_crashes_with_expired_credentials_waits_for_their_renewal(lab: Lab) -> None:
     lab.up(mounts=1)
     write_file(lab.path(0, "file"), b"data")
@@ -122,7 +119,6 @@ def test_a_mount_that_crashes_with_expired_credentials_waits_for_their_renewal(l
     expect((found := read.outcome()) == b"data", f"after the renewal, the read gives {found!r}")
 
 
-@known_issue("server-stays-down-after-a-late-address")
 def test_a_server_whose_second_address_is_late_waits_for_it_or_is_restarted(lab: Lab) -> None:
     lab.up(mounts=1)
     command = lab.command_line("storage-0")

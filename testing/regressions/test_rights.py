@@ -11,7 +11,6 @@ USER = 5001
 REQUEST_QUOTA = 21  # Its position in `crates/wire`.
 
 
-@known_issue("snapshots-are-listed-without-read-permission")
 def test_a_user_who_may_not_read_a_directory_cannot_list_its_snapshots(lab: Lab) -> None:
     lab.up(mounts=1)
     (private := lab.path(0, "private")).mkdir()
@@ -20,6 +19,11 @@ def test_a_user_who_may_not_read_a_directory_cannot_list_its_snapshots(lab: Lab)
     assert in_process(os.listdir, lab.path(0), user=USER).result() == ["private"]
     found = in_process(os.listdir, private / ".snapshots", user=USER).outcome()
     expect(isinstance(found, PermissionError), f"her listing gives {found!r}")
+    for mode, owner, may_list in (0o755, 0, True), (0o711, 0, False), (0o711, USER, True), (0o711, 0, False):
+        private.chmod(mode)
+        os.chown(private, owner, 0)
+        found = in_process(os.listdir, private / ".snapshots", user=USER).outcome()
+        expect((found == ["secret"]) == may_list, f"with mode {mode:o} and owner {owner}, it gives {found!r}")
 
 
 def test_a_writable_bind_of_a_read_only_mount_takes_no_write_after_a_remount_or_a_rollback(lab: Lab) -> None:

@@ -31,11 +31,11 @@ enum Format {
 }
 
 impl Options {
-    /// A server must go on answering when its log does not drain, so it writes through a [`LogQueue`].
-    pub fn start(&self, is_node: bool, is_server: bool) {
+    /// A node must go on answering when its log does not drain, so it writes through a [`LogQueue`].
+    pub fn start(&self, is_node: bool) {
         let filter =
             EnvFilter::new(self.log_level.as_deref().unwrap_or(if is_node { "info" } else { "error" }));
-        let writer = match is_server.then(LogQueue::start) {
+        let writer = match is_node.then(LogQueue::start) {
             Some(Ok(queue)) => BoxMakeWriter::new(Arc::new(queue)),
             _ => BoxMakeWriter::new(std::io::stderr),
         };

@@ -127,6 +127,8 @@ const HINTS: &str =
     "To try it: catena lab up /tmp/lab\nTo install it: docs/install.md, in /usr/share/doc/catena";
 /// The exit code for a bad configuration file. It is the same as for a bad command line.
 const BAD_SETTINGS: u8 = 2;
+/// `EX_TEMPFAIL`. After this exit code, unlike 1 and 2, systemd starts a server again.
+const MAY_PASS: u8 = 75;
 
 fn main() -> ExitCode {
     let words: Vec<_> = std::env::args_os().collect();
@@ -141,7 +143,7 @@ fn main() -> ExitCode {
     let Arguments { command, logging, .. } = arguments;
     let is_server = matches!(command, Command::Storage(_) | Command::Manager(_) | Command::Meta(_));
     let is_node = is_server || matches!(command, Command::Mount(_));
-    logging.start(is_node, is_server);
+    logging.start(is_node);
     if is_node {
         abort_on_panic();
     }
@@ -153,7 +155,16 @@ fn main() -> ExitCode {
         logging.report_failure(&error);
         notify::failed(&error);
     }
-    ExitCode::FAILURE
+    if is_server && may_pass(&error) { MAY_PASS.into() } else { ExitCode::FAILURE }
+}
+
+/// Whether the machine lacks something that can come without an operator: an address, a port, a thread or memory.
+fn may_pass(error: &anyhow::Error) -> bool {
+    use std::io::ErrorKind::{AddrInUse, AddrNotAvailable, OutOfMemory, WouldBlock};
+    error
+        .chain()
+        .filter_map(|cause| cause.downcast_ref::<std::io::Error>())
+        .any(|cause| matches!(cause.kind(), AddrInUse | AddrNotAvailable | OutOfMemory | WouldBlock))
 }
 
 fn fail(error: &anyhow::Error, code: u8) -> ExitCode {

@@ -16,7 +16,7 @@ use catena_client::{Client, Interrupt};
 use catena_monitor::Identity;
 use catena_recovery::RecoveryTable;
 use catena_types::{Buffer, Moment};
-use catena_wire::Credentials;
+use catena_wire::{Claims, Credentials};
 use parking_lot::RwLockWriteGuard;
 
 use crate::adapter::Adapter;
@@ -45,6 +45,7 @@ const MAX_QUIESCE_STALL: Duration = Duration::from_millis(600);
 const MAX_QUIESCE_EXTENSION: Duration = Duration::from_secs(10);
 /// Between two attempts, calls are served for at least this long.
 const QUIESCE_RETRY_PAUSE: Duration = Duration::from_millis(300);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const DEADLINE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the main thread waits for.
@@ -66,6 +67,11 @@ pub fn run(config: Config, settings: String, role: &str) -> Result<()> {
     exit_in_place_of_dumping_core()?;
     if role == REPLACEMENT {
         check_credentials_are_elsewhere(&config)?;
+        if check_privileges().is_ok() {
+            check_own_calls(own_calls::check_system_calls)?;
+        }
+    } else if role == RESTART {
+        await_renewal(&config.client.credentials);
     }
     let server = Server::start(config, settings, role, &link)?;
     link.report_with(Report::Serving {}, Some(server.workers.adapter.mapped.as_fd()))?;
@@ -96,9 +102,20 @@ fn check_credentials_are_elsewhere(config: &Config) -> Result<()> {
     Ok(())
 }
 
+/// Calls wait while the credentials are expired, as they would have without the crash.
+fn await_renewal(credentials: &Path) {
+    let are_expired = || Claims::in_file(credentials).is_ok_and(|claims| claims.expiry.has_passed());
+    if are_expired() {
+        tracing::error!("calls wait until you replace the expired credentials at {}", credentials.display());
+    }
+    while are_expired() {
+        std::thread::sleep(RENEWAL_INTERVAL);
+    }
+}
+
 /// A filter of system calls, or an old kernel, can forbid what the capabilities allow.
-fn check_own_calls() -> Result<()> {
-    let open = std::thread::Builder::new().spawn(|| own_calls::open_node(ROOT_NODE).map(drop))?;
+fn check_own_calls(check: fn() -> rustix::io::Result<()>) -> Result<()> {
+    let open = std::thread::Builder::new().spawn(check)?;
     let outcome = open.join().expect("opening does not panic");
     outcome
         .context("the mount cannot open its own files, for which it needs close_range and open_by_handle_at")
@@ -151,6 +168,11 @@ impl Server {
         let Event::Ordered(Order::Serve { negotiated, mount }, descriptors) = link.events.recv()? else {
             bail!("the supervisor has not sent /dev/fuse");
         };
+        let makes_own_calls = check_privileges().is_ok();
+        ensure!(
+            mount.is_some() || !makes_own_calls || role != REPLACEMENT,
+            "the mount's supervisor is too old for this release; unmount, and mount again"
+        );
         let lacks_syncfs =
             !options.read_only && !names_snapshot(&config.subdir) && !gets_syncfs(mount.as_ref());
         let buffers_writes = !lacks_syncfs || config.buffer_without_syncfs;
@@ -179,7 +201,6 @@ impl Server {
             adapter.stop_buffering();
         }
         adapter.set_root(root);
-        let makes_own_calls = check_privileges().is_ok();
         if let Some(mount) = mount.as_ref().filter(|_| makes_own_calls) {
             let (mount_point, number) = (OsStr::from_bytes(&mount.path).into(), mount.device_number);
             let own =
@@ -205,7 +226,7 @@ impl Server {
         let workers =
             Workers::start(device, slots, role == RESTART, adapter, memory, calls, link.sender.clone())?;
         if role == FIRST && makes_own_calls {
-            check_own_calls()?;
+            check_own_calls(|| own_calls::open_node(ROOT_NODE).map(drop))?;
         }
         Ok(Self { client, table, workers })
     }

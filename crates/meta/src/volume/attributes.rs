@@ -51,7 +51,11 @@ impl Volume {
             permissions.is_some() || uid.is_some() || gid.is_some() || accessed.is_some() || !contents;
         let names = if names { self.recall(inode, &[Right::Names], None) } else { Ok(()) };
         let contents = if contents { self.quiesce(inode, None) } else { Ok(()) };
-        contents.and(names)?;
+        // A directory's container shows its owners and its read bits.
+        let container =
+            self.tree.container_of(inode).filter(|_| permissions.is_some() || uid.or(gid).is_some());
+        let container = container.map_or(Ok(()), |container| self.recall(container, &[Right::Names], None));
+        contents.and(names).and(container)?;
         if let Some(size) = size {
             let (is_cut, preallocated) =
                 (size <= self.tree.inodes[&inode].record.size, self.quota_ledger.preallocated_to(inode));

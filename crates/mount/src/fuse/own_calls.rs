@@ -32,6 +32,21 @@ pub fn open_node_with(node: u64, flags: i32) -> Result<OwnedFd> {
     opened
 }
 
+/// Fails if [`open_node`] is sure to, but needs no mount. Call on a thread that does nothing else.
+pub fn check_system_calls() -> Result<()> {
+    close_descriptors_except(None)?;
+    // SAFETY: only the working directory is unshared.
+    unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+    let mut empty_handle = [0_u32; 2];
+    // SAFETY: the kernel reads the handle's length and type, and refuses that length.
+    match check(unsafe {
+        libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, empty_handle.as_mut_ptr(), 0)
+    }) {
+        Err(error @ (Errno::NOSYS | Errno::PERM | Errno::ACCESS)) => Err(error),
+        _ => Ok(()),
+    }
+}
+
 /// Whether the thread is in [`open_node`], for which the kernel asks for the root's attributes.
 pub fn is_opening(thread: u32) -> bool {
     OPENING.lock().contains(&thread)

@@ -25,8 +25,8 @@ mod views;
 
 use catena_types::{Era, Feature, InodeId};
 use catena_wire::meta::{
-    Error, Kind, MAX_NAME_BYTES, MAX_SNAPSHOTS_PER_DIRECTORY, MAX_SNAPSHOTS_PER_VOLUME, Operation, Reply,
-    Requester, SNAPSHOTS_DIRECTORY, SnapshotInfo,
+    Attributes, Error, Kind, MAX_NAME_BYTES, MAX_SNAPSHOTS_PER_DIRECTORY, MAX_SNAPSHOTS_PER_VOLUME,
+    Operation, Reply, Requester, SNAPSHOTS_DIRECTORY, SnapshotInfo,
 };
 
 pub use self::barrier::Barriers;
@@ -38,10 +38,21 @@ use super::waiters::Waiter;
 use super::{Attempt, Volume};
 use crate::tree::{Change, Link, MemberSet, Record, Snapshot, Tree, Version};
 
-/// Whoever may enter a directory may enter and list its container.
+/// As stored. [`Tree::with_live_rights`] gives those that hosts see.
 const CONTAINER_PERMISSIONS: u16 = 0o555;
 
 impl Tree {
+    /// Whoever may enter a directory may enter its container, and whoever may read it may list that.
+    pub(super) fn with_live_rights(&self, inode: InodeId, attributes: Attributes) -> Attributes {
+        let is_container = attributes.kind == Kind::Directory && self.snapshots.is_container(inode);
+        match is_container.then(|| self.directory(self.parent(inode)?)) {
+            Some(Ok(&Record { uid, gid, permissions, .. })) => {
+                Attributes { uid, gid, permissions: permissions & 0o444 | 0o111, ..attributes }
+            }
+            _ => attributes,
+        }
+    }
+
     pub(super) fn list_snapshots(&self, directory: InodeId) -> Result<Reply, Error> {
         self.directory(directory)?;
         let snapshots =
