@@ -13,7 +13,7 @@ of the holder, or an unrelated process.
 
 **Fix.** While a descriptor that lost a lock is open, its host refuses every write, truncate, removal and rename of that file with `EIO`, unless it
 holds a lock on the file again. So a program can recover by closing the file, or by opening and locking it again. Emptying an empty file succeeds,
-because programs do that to lock files. Stores to a new mapping are not refused, because their write-back comes too late to tell the program.
+because programs do that to lock files. [Later rules](../lost-locks.md) cover other files, and stores.
 
 **Cost.** Until that descriptor is closed, the host's other processes cannot change the file without a lock either. Each refusal takes a second,
 because the kernel reports a last close late.

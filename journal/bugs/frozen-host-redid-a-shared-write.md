@@ -21,7 +21,7 @@ But a third host could take the frozen host's lock in that time. A write that be
 Ending the shared leases together with the lock would be simpler, but writers that were cut off together would then lose their slices whenever a third host asked for a lock.
 
 **Cost.** A dead host's locks can pass on up to 16.5 s later than before, if another writer of a file that it shared is silent too or is slow to give its lease back. A new meta leader starts that time again. After a rejoin, one write to each shared file needs one more call to meta.
-The previous release's clients do not ask. As before, a host that returns in time keeps its shared leases and finishes its write, so [a separate lock file does not keep it out](../../docs/semantics.md#locks-and-permissions).
+The previous release's clients do not ask. As before, a host that returns in time keeps its shared leases and finishes its write, for which [the next holder waits](../lost-locks.md).
 
 **Test.** The three tests named `test_a_frozen_hosts_write...` in `testing/regressions/test_write_guarantees.py`. They depend on races. Without the fix they failed in three runs of five, three of three, and four of nine.
 `a_lost_holders_lock_waits_until_nobody_can_write_its_other_shared_files_before_the_fence` and the two tests after it, in `crates/meta/src/volume/tests/late_changes.rs`.

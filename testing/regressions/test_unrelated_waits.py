@@ -47,7 +47,6 @@ def test_a_schedule_goes_on_after_one_writers_host_has_died(lab: Lab) -> None:
     expect(eventually(lambda: list(tree.glob(".snapshots/*")), 22), "the schedule takes no snapshot")
 
 
-@known_issue("interrupted-lock-is-kept", sometimes=True)
 def test_a_lock_whose_wait_was_interrupted_at_a_restart_of_meta_is_not_held(lab: Lab) -> None:
     def lock(file: int, byte: int, command: int) -> bool:
         return libc.fcntl(file, command, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, byte, 1, 0)) == 0

@@ -143,7 +143,6 @@ def test_a_schedule_leaves_a_cut_off_host_its_stores_to_a_file_that_was_truncate
     expect(found == [None, NEW], f"msync and another host's read give {found}")
 
 
-@known_issue("neighbours-lock-admits-a-late-truncate")
 def test_a_neighbours_lock_does_not_let_a_former_holder_truncate_by_path(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")

@@ -951,9 +951,10 @@ def lose_locks(lab, *names):
 
 
 def test_a_host_that_has_lost_a_lock_changes_the_file_only_after_a_close_or_a_new_lock(lab):
-    old, _ = lose_locks(lab, "file", "empty")
+    old, old_of_empty = lose_locks(lab, "file", "empty")
     here, there = lab.paths("file")
-    write_file(draft := lab.path(0, "draft"), b"late")
+    write_file(lab.path(1, "draft"), b"late")
+    draft = lab.path(0, "draft")
     again = os.open(here, os.O_RDWR)
     changes = [
         (os.pwrite, again, b"late", 0),
@@ -974,6 +975,7 @@ def test_a_host_that_has_lost_a_lock_changes_the_file_only_after_a_close_or_a_ne
     os.close(again)
     assert read_file(there) == b"own"
     attempt(os.close, old)
+    attempt(os.close, old_of_empty)
     os.truncate(here, 1)
     assert read_file(there) == b"o"
 

@@ -361,7 +361,8 @@ impl Core {
         // Without ownership, earlier write-backs can be applied only after the drop.
         inode.await_write_backs_while(&mut state, |state| !is_under_pages || state.owner.is_some())?;
         if changes.size.is_some() {
-            self.check_no_lost_lock(&mut state)?;
+            self.check_no_lost_lock(&mut state, file.map(|file| file.handle))?;
+            crate::lost_locks::check_caller_unlocking(&mut state)?;
         }
         let errors_at_start = state.errors.counts();
         let check = |state: &State| match file {

@@ -18,6 +18,7 @@ use crate::data_cache::DataCache;
 use crate::handle::table::HandleTable;
 use crate::inode::{Guard, Inode};
 use crate::inode_cache::InodeCache;
+use crate::lost_locks::LostLocks;
 use crate::session::{Identity, KeepAlive, Session, SessionTable, connect};
 use crate::write::WriteResources;
 use crate::{Error, ROOT, Result, interrupt};
@@ -166,6 +167,7 @@ pub(crate) struct Core {
     flushed_files: AtomicUsize,
     /// This client, or its predecessor, has asked for a lock on some file.
     pub has_used_locks: AtomicBool,
+    pub lost_locks: LostLocks,
     /// See [`Client::on_awaited_releases`].
     pub await_releases: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     /// See [`Client::end_stores`].
@@ -313,6 +315,7 @@ impl Core {
             is_stopping: AtomicBool::new(false),
             flushed_files: AtomicUsize::new(0),
             has_used_locks: AtomicBool::new(false),
+            lost_locks: LostLocks::default(),
             await_releases: OnceLock::new(),
             raise_size: OnceLock::new(),
             refuses_pages: AtomicBool::new(false),

@@ -202,6 +202,7 @@ impl Client {
         // conflict with them.
         let unlocks = PendingUnlocks::of_open_file(&file.inode, handle);
         let outcome = if file.options.write { self.core.close(&file, Closing::Release) } else { Ok(()) };
+        self.core.forget_lost_lock(handle);
         unlocks.finish(&self.core, &file.inode);
         let mut state = file.inode.state.lock();
         self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());
@@ -248,6 +249,7 @@ impl State {
         self.writable_opens -= u32::from(options.write);
         if self.writable_opens == 0 {
             self.streams = Default::default();
+            self.stores.is_mapped = false;
         }
     }
 }
@@ -257,6 +259,9 @@ impl Core {
         // Meta would refuse only the first write, but programs expect `open` to fail.
         if options.write && !self.endpoint.credentials.claims().scope.may_write(inode.session.volume) {
             return Err(meta::Error::ReadOnly.into());
+        }
+        if options.write {
+            self.note_mappable(inode.id);
         }
         let mut state = inode.state.lock();
         state.record_opened(options);

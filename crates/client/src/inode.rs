@@ -29,6 +29,7 @@ use crate::read::invalidator::Invalidator;
 use crate::read::pages::Pages;
 use crate::recovery::InodeRecords;
 use crate::session::Session;
+use crate::write::stores::Stores;
 use crate::write::{Appenders, Owner, PendingAppends, RangeLeases, Streams, WriteBacks, WriterReports};
 use crate::{Result, interrupt};
 
@@ -109,6 +110,7 @@ pub(crate) struct State {
     /// A cache above this client may have pages of the file, whether it is open or not.
     pub pages: Pages,
     pub write_backs: WriteBacks,
+    pub stores: Stores,
     pub following: Following,
     pub execution: Execution,
     /// Includes an owner's uncommitted chunks.
@@ -214,6 +216,7 @@ impl State {
             lease_generation: 0,
             pages: Pages::default(),
             write_backs: WriteBacks::default(),
+            stores: Stores::default(),
             following: Following::default(),
             execution: Execution::default(),
             layout: Layout::default(),

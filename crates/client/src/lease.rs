@@ -287,7 +287,7 @@ impl Core {
             self.recalls.run(move || session.release(&[release]));
         }
         if with_locks {
-            state.locks.clear_held();
+            self.record_lost_locks(&mut state);
         }
         self.inodes.end_names(inode.id, &mut state);
         state.end_mode();

@@ -1,10 +1,12 @@
 //! The calls that take, test and drop `flock` and `fcntl` locks. Meta decides every conflict.
 //!
-//! Before a lock is dropped or weakened, this host's [stores](crate::write::stores) are published.
+//! Before a lock is dropped or weakened, this host's [stores](crate::write::stores) are published. [`crate::lost_locks`] has the rules for
+//! a lock that has gone to another host.
 
 use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -12,8 +14,9 @@ use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, LockKind, Operation, Reply, Serial};
 
 use crate::client::Core;
-use crate::handle::locks::{Holder, Lock, LockFamily, MAX_RELEASE_DELAY, Ranges, Wanted};
-use crate::inode::{Guard, Inode, State};
+use crate::handle::locks::{Holder, Lock, LockFamily, Ranges, Wanted};
+use crate::handle::table::OpenFile;
+use crate::inode::{Guard, Inode};
 use crate::{Client, Error, Handle, Result, interrupt};
 
 /// How many callers keep asking for the same lock at once.
@@ -34,11 +37,58 @@ impl Client {
         lock: Lock,
         wait: bool,
     ) -> Result<()> {
-        let inode = &self.core.handles.get(handle)?.inode;
-        self.core.has_used_locks.store(true, SeqCst);
-        if inode.state.lock().locks.may_give_up(&lock) {
-            self.core.publish_stores()?;
+        let (core, file) = (&self.core, self.core.handles.get(handle)?);
+        core.has_used_locks.store(true, SeqCst);
+        let granted_at = file.inode.state.lock().locks.granted_at(&lock);
+        let held_since = file.inode.state.lock().locks.held_since;
+        let drops =
+            if self.may_give_up(handle, lock) { core.publish_stores(held_since)? } else { Vec::new() };
+        if lock.kind != LockKind::Unlock {
+            core.await_closes_of_lost_locks()?;
+            core.announce_mapping(&file.inode, &lock)?;
         }
+        let mut was_granted = false;
+        self.ask_for_lock(is_sole_thread, &file, lock, wait, &mut was_granted).inspect_err(|_| {
+            if was_granted {
+                PendingUnlocks::of_failed_request(&file.inode, &lock).finish(core, &file.inode);
+            }
+        })?;
+        let is_callers =
+            |&(inode, at): &(InodeId, Moment)| at > granted_at && crate::lost_locks::may_caller_map(inode);
+        if lock.kind == LockKind::Unlock && drops.iter().any(is_callers) {
+            return Err(Error::io(
+                "the lock has been released, but stores to a mapping were lost while it was held",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Whether the request may drop or weaken a lock.
+    pub fn may_give_up(&self, handle: Handle, lock: Lock) -> bool {
+        self.core.handles.get(handle).is_ok_and(|file| file.inode.state.lock().locks.may_give_up(&lock))
+    }
+
+    /// Whether a close of the handle by this owner may drop a lock.
+    pub fn may_close_unlock(&self, handle: Handle, lock_owner: u64) -> bool {
+        self.core.has_used_locks.load(SeqCst)
+            && self
+                .core
+                .handles
+                .get(handle)
+                .is_ok_and(|file| file.inode.state.lock().locks.may_close_unlock(handle, lock_owner))
+    }
+
+    /// Sets `was_granted` once meta has granted the lock, after which the call can still fail.
+    fn ask_for_lock(
+        &self,
+        is_sole_thread: impl FnOnce() -> bool,
+        file: &OpenFile,
+        lock: Lock,
+        wait: bool,
+        was_granted: &mut bool,
+    ) -> Result<()> {
+        let (inode, handle) = (&file.inode, file.handle);
+        let check = || self.core.check_may_lock(file, &lock);
         let (mut _turn, mut detect_deadlock) = (None, false);
         let held_through = LazyCell::new(|| self.core.handles_of_owner(&lock));
         let is_sole_thread = LazyCell::new(is_sole_thread);
@@ -46,12 +96,13 @@ impl Client {
             let request = Request::begin(inode, lock)?;
             let (closes, has_flock) = prepare_to_ask(inode, handle, &lock)?;
             let floor = inode.session.floor();
-            match inode.session.call(Operation::Lock {
+            let operation = Operation::Lock {
                 inode: inode.id,
                 lock: lock.into(),
                 wait: wait && !has_flock,
                 detect_deadlock,
-            }) {
+            };
+            match inode.session.call_checking(Vec::new(), operation, check).map(drop) {
                 // Meta drops an `flock` lock whose conversion waits. Until then it is claimed, so that its loss is noticed.
                 Err(error) if wait && has_flock && error.is(meta::Error::WouldBlock) => {
                     inode.state.lock().locks.before_asking(handle, &Lock { kind: LockKind::Unlock, ..lock })
@@ -68,6 +119,7 @@ impl Client {
                 Err(error) => return Err(error.for_open_file()),
                 Ok(_) if lock.kind == LockKind::Unlock => return Ok(()),
                 Ok(_) => {
+                    *was_granted = true;
                     // If the session expired before this reply was read, the rejoin did not claim the lock, and another
                     // host may have it by now. The floor shows whether there was a rejoin, and then we ask again.
                     interrupt::shielded(|| inode.session.wait_until_valid())?;
@@ -114,25 +166,21 @@ impl Client {
 }
 
 impl Core {
-    /// Call before any change to a file. A holder that has lost its lock may not know, and a call by path or through a new
-    /// descriptor does not show who made it. So this client refuses them all until that holder closes the file, unless it
-    /// has a lock on the file again.
-    pub fn check_no_lost_lock(&self, state: &mut Guard<'_>) -> Result<()> {
-        let mut first_seen = None;
-        while self.has_lost_lock(state) {
-            // The holder may have closed the file already, which the kernel reports late.
-            if Moment::now() - *first_seen.get_or_insert_with(Moment::now) > MAX_RELEASE_DELAY {
-                self.await_releases(state);
-                if !self.has_lost_lock(state) {
-                    break;
-                }
-                return Err(Error::io(
-                    "a lock on this file was lost; close its descriptor, or lock the file again",
-                ));
-            }
-            Guard::unlocked(state, || std::thread::sleep(interrupt::POLL_INTERVAL));
+    /// A program that takes a further lock relies on those that it has, as SQLite does before it makes its journal valid.
+    fn check_may_lock(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
+        if lock.kind == LockKind::Unlock {
+            return Ok(());
         }
-        Ok(())
+        let state = file.inode.state.lock();
+        let has_owner_lost = || state.locks.handles_used_by(lock).any(|it| self.lost_locks.contains(it));
+        if self.lost_locks.contains(file.handle) || file.has_lost_file(&state) && has_owner_lost() {
+            return Err(Error::io("this descriptor has lost a lock; open the file again to lock it"));
+        }
+        if state.stores.is_mapped && state.locks.handles_with_parts().any(|it| it == file.handle) {
+            // Its next page fault would give `SIGBUS`.
+            file.check_reads(&state)?;
+        }
+        self.check_mapping(&state)
     }
 
     /// Answers meta's query, once meta has the unlocks of every file whose last `close` may have returned.
@@ -162,11 +210,6 @@ impl Core {
         let mut seen = HashSet::new();
         let files = self.handles.all().into_iter().filter(|file| seen.insert(file.inode.id));
         files.flat_map(|file| Vec::from_iter(file.inode.state.lock().locks.handles_of_owner(lock))).collect()
-    }
-
-    pub fn has_lost_lock(&self, state: &State) -> bool {
-        let has_lost = |handle| self.handles.get(handle).is_ok_and(|file| file.has_lost_file(state));
-        !state.locks.holds_any() && state.locks.handles().any(has_lost)
     }
 }
 
@@ -267,6 +310,14 @@ impl PendingUnlocks {
         Self(locks.unlocks_in_progress())
     }
 
+    /// A caller that gets an error must not be left with the lock.
+    fn of_failed_request(inode: &Inode, lock: &Lock) -> Self {
+        let mut state = inode.state.lock();
+        let unlock = state.locks.give_back(lock);
+        state.save_all();
+        Self(vec![unlock])
+    }
+
     fn begin(inode: &Inode, is_meant: impl Fn(Holder, Handle) -> bool) -> Self {
         let mut state = inode.state.lock();
         let unlocks = state.locks.close(is_meant);
@@ -280,9 +331,10 @@ impl PendingUnlocks {
         self.0.is_empty()
     }
 
-    pub fn finish(self, core: &Core, inode: &Inode) {
+    pub fn finish(self, core: &Arc<Core>, inode: &Inode) {
+        let held_since = inode.state.lock().locks.held_since;
         // This fails only if the client has stopped, and then no unlock is sent either.
-        if !self.is_empty() && interrupt::shielded(|| core.publish_stores()).is_err() {
+        if !self.is_empty() && interrupt::shielded(|| core.publish_stores(held_since)).is_err() {
             return;
         }
         for (holder @ (family, owner), ranges) in self.0 {

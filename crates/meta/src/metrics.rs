@@ -54,6 +54,7 @@ impl Metrics {
         let kind = match call.operation {
             Lock { .. }
             | TestLock { .. }
+            | ReportMapping { .. }
             | Release
             | ReportSize { .. }
             | ConfirmLocks { .. }
@@ -72,6 +73,8 @@ impl Metrics {
             | List { .. }
             | ListViews { .. }
             | CheckNames { .. }
+            | CheckLosses { .. }
+            | ListLosses { .. }
             | GetXattr { .. }
             | ListXattrs { .. } => 0,
             Commit(_)

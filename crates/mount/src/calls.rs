@@ -219,6 +219,11 @@ impl Call<'_> {
         self.calls.table.lock().entries.entry(self.unique).and_modify(|it| it.ends_at_any_signal = false);
     }
 
+    /// Makes another request fail, as if its caller had been killed.
+    pub fn cancel_other(&self, unique: u64) {
+        self.calls.table.lock().entries.entry(unique).and_modify(Entry::cancel);
+    }
+
     pub fn ask_others_to_yield(&self, budget: ReadBudget) {
         self.calls.ask_to_yield(budget);
     }

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
-use catena_client::{Handle, InodeId};
+use catena_client::{Caller, Handle, InodeId};
 use catena_types::has_spare_cores;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
@@ -138,6 +138,8 @@ impl Workers {
             .queue
             .await_receivers
             .get_or_init(|| Box::new(move || asked.gate.await_receivers()));
+        let requests = inherited.iter().filter_map(|slot| slot.reclaim(&workers.device));
+        requests.for_each(|request| workers.adapter.writes_in_flight.receive(&request));
         inherited.into_iter().try_for_each(|slot| workers.spawn(Some(slot)))?;
         (0..receivers).try_for_each(|_| workers.spawn(None))?;
         Ok(workers)
@@ -239,6 +241,7 @@ impl Workers {
             let (header, part) = (request.header, Part::of(&request));
             let counted = self.adapter.sizes.queue.receive(header);
             self.note_release(&request);
+            self.adapter.writes_in_flight.receive(&request);
             let ticket = parts.receive(slot, Some(&request));
             let is_write_back = header.opcode == opcode::WRITE
                 && request.arguments.clone().take().is_ok_and(|write| is_write_back(&write));
@@ -254,6 +257,7 @@ impl Workers {
             if is_write_back {
                 self.adapter.write_backs.answer(header.unique);
             }
+            self.adapter.writes_in_flight.end(header);
             if !self.rejoin_receivers() {
                 break;
             }
@@ -293,7 +297,9 @@ impl Workers {
         let request = slot.reclaim(&self.device)?;
         let _counted = self.adapter.sizes.queue.receive(request.header);
         let Some(bytes) = slot.repeatable_request() else {
+            let header = request.header;
             self.fail_inherited(request);
+            self.adapter.writes_in_flight.end(header);
             return None;
         };
         let ticket = Part::of(&request).map(|part| self.adapter.split.queue.add_later_part(part));
@@ -403,6 +409,12 @@ impl Workers {
             {
                 call.outlast_signals();
             }
+            self.adapter.await_writes(
+                &request,
+                call,
+                || self.gate.await_receivers(),
+                |inode| self.await_releases(inode),
+            )?;
             if call.must_not_wait {
                 request.header.opcode = opcode::SETLK;
             }
@@ -442,6 +454,8 @@ impl Workers {
         let (held, unique) = (Arc::new(held), write.header.unique);
         let reply = |size| self.device.reply(unique, Ok(&[WriteOut { size, _pad: 0 }.as_bytes()]));
         let join = || self.adapter.join_write(write, &held, call, &self.memory, &reply);
+        let caller = Caller { thread: write.header.pid, user: write.header.uid };
+        let join = || self.adapter.client.change_as(caller, join);
         let unserved = call.interrupt.guard(join).and_then(|is_served| match is_served {
             true => {
                 self.adapter.split.forget(write.header);

@@ -58,6 +58,8 @@ pub enum Feature {
     LostListsRequired,
     /// The manager stores in which drive incarnation a former holder was a holder. An earlier release would misread that.
     DatedFormerHolders,
+    /// Meta stores which locked files are shared memory, and which of those have lost stores, so that their users get an error.
+    LockedMappings,
 }
 
 impl Feature {
@@ -73,6 +75,7 @@ impl Feature {
             Self::Doubts => FormatLevel(5),
             Self::NamedWitnesses => FormatLevel(5),
             Self::LostListsRequired | Self::DatedFormerHolders => FormatLevel(6),
+            Self::LockedMappings => FormatLevel(6),
         }
     }
 }

@@ -139,6 +139,18 @@ fn a_partitioned_lock_holder_neither_removes_nor_replaces_the_next_holders_file(
     });
     // The holder has no lease on the names now.
     assert_eq!(changes.map(|change| errno(change(&holder))), [Some(libc::EIO); 3]);
+    // A lock that another program on its host gets admits only the changes through its own handle.
+    next.lock(files[0][1].handle, Lock { kind: LockKind::Unlock, ..WHOLE_FILE }, false).unwrap();
+    let neighbour = File::open(&holder, names[0]);
+    let changes = AttributeChanges { size: Some(1), ..Default::default() };
+    let truncate = || errno(holder.setattr(neighbour.inode, None, changes).map(drop));
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(truncate);
+        settle(300);
+        holder.lock(neighbour.handle, Lock { owner: 99, ..WHOLE_FILE }, true).unwrap();
+        assert_eq!([waiting.join().unwrap(), truncate()], [Some(libc::EIO); 2]);
+    });
+    neighbour.write(0, b"next");
     names.iter().for_each(|name| assert_eq!(File::open(&next, name).contents(), b"next"));
 }
 

@@ -9,6 +9,7 @@
 //!   makes it irrelevant. A close cannot clear it: the kernel also closes descriptors at `exec` and at exit, where the
 //!   result reaches nobody.
 
+use catena_types::Moment;
 use catena_wire::meta;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,8 @@ pub(crate) struct FileErrors {
     counts: ErrorCounts,
     latest: Option<Error>,
     unreported: Option<Error>,
+    /// When writes were last dropped. A predecessor's count as dropped at the takeover.
+    dropped_at: Option<Moment>,
 }
 
 /// How many errors an inode has had. It is part of the [recovery records](crate::recovery), so its fields cannot change.
@@ -36,7 +39,11 @@ pub(crate) struct ErrorCounts {
 
 impl FileErrors {
     pub fn from_parts(counts: ErrorCounts, latest: Option<Error>, unreported: Option<Error>) -> Self {
-        Self { counts, latest, unreported }
+        Self { counts, latest, dropped_at: unreported.is_some().then(Moment::now), unreported }
+    }
+
+    pub fn dropped_at(&self) -> Option<Moment> {
+        self.dropped_at
     }
 
     pub fn counts(&self) -> ErrorCounts {
@@ -66,6 +73,11 @@ impl FileErrors {
     /// Records that the latest failure dropped writes that had already returned.
     pub fn record_dropped_writes(&mut self) {
         self.unreported.clone_from(&self.latest);
+        self.dropped_at = Some(Moment::now());
+    }
+
+    pub fn has_dropped_since(&self, earlier: &ErrorCounts) -> bool {
+        self.has_failed_since(earlier) && (self.has_unreported() || self.counts.reports != earlier.reports)
     }
 
     pub fn has_failed_since(&self, earlier: &ErrorCounts) -> bool {

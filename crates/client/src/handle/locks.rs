@@ -78,6 +78,10 @@ pub(crate) struct HeldLocks {
     holders: HashMap<Holder, Holding>,
     /// An exclusive lock on a part of the file has been granted since this client last held none at all.
     has_locked_a_part: bool,
+    /// Counts the times that this client has gone from holding no lock to holding one.
+    pub tenure: u64,
+    /// No lock that is held, or is being unlocked, was granted before this.
+    pub held_since: Moment,
     /// The holders whose files have been closed, until meta has dropped their locks.
     pub unlocking: Vec<Holder>,
     /// For each handle with locks: when a descriptor of it, which may have been the last, was closed.
@@ -96,6 +100,10 @@ struct Holding {
     handles: HashMap<Handle, Ranges>,
     /// How many closes have removed handles from `handles`.
     closes: u64,
+    /// The held ranges that may be exclusive.
+    exclusive: Ranges,
+    /// When this process last granted the holder a lock.
+    granted_at: Moment,
 }
 
 impl Holding {
@@ -104,7 +112,7 @@ impl Holding {
     }
 
     fn subtract(&mut self, lock: &Lock) {
-        for ranges in self.handles.values_mut() {
+        for ranges in self.handles.values_mut().chain([&mut self.exclusive]) {
             *ranges = without(std::mem::take(ranges), &(lock.start..=lock.end));
         }
     }
@@ -153,7 +161,44 @@ impl HeldLocks {
         self.holders.values().flat_map(|holding| holding.handles.keys().copied())
     }
 
-    fn is_used_by(&self, handle: Handle) -> bool {
+    /// The handles through which the lock's owner has requested locks of that family.
+    pub fn handles_used_by(&self, lock: &Lock) -> impl Iterator<Item = Handle> {
+        self.holders.get(&(lock.family, lock.owner)).into_iter().flat_map(|it| it.handles.keys().copied())
+    }
+
+    /// The handles with a lock on less than the whole file.
+    pub fn handles_with_parts(&self) -> impl Iterator<Item = Handle> {
+        let handles = self.holders.values().flat_map(|holding| &holding.handles);
+        handles.filter(|(_, ranges)| ranges.iter().any(|it| *it != (0..=u64::MAX))).map(|(&handle, _)| handle)
+    }
+
+    /// Whether a holder that has a lock through this handle has an exclusive one.
+    pub fn is_exclusive_through(&self, handle: Handle) -> bool {
+        let mut exclusive = self.holders.values().filter(|holding| !holding.exclusive.is_empty());
+        exclusive.any(|holding| holding.handles.get(&handle).is_some_and(|it| !it.is_empty()))
+    }
+
+    /// The holders whose locks are all shared.
+    pub fn sharers(&self) -> impl Iterator<Item = Holder> {
+        let shares = |it: &Holding| it.exclusive.is_empty() && it.handles.values().any(|it| !it.is_empty());
+        self.holders.iter().filter(move |(_, holding)| shares(holding)).map(|(&holder, _)| holder)
+    }
+
+    /// For one of a predecessor's [`Self::sharers`]. Call it after [`Self::restore`].
+    pub fn restore_sharer(&mut self, holder: Holder) {
+        self.holders.entry(holder).and_modify(|holding| holding.exclusive.clear());
+    }
+
+    pub fn granted_at(&self, lock: &Lock) -> Moment {
+        self.holders.get(&(lock.family, lock.owner)).map_or(Moment::ZERO, |holding| holding.granted_at)
+    }
+
+    /// Whether a close of the handle by this owner may drop a lock.
+    pub fn may_close_unlock(&self, handle: Handle, owner: u64) -> bool {
+        self.holders.contains_key(&(LockFamily::Posix, owner)) || self.is_used_by(handle)
+    }
+
+    pub fn is_used_by(&self, handle: Handle) -> bool {
         self.holders.values().any(|holding| holding.handles.get(&handle).is_some_and(|it| !it.is_empty()))
     }
 
@@ -207,7 +252,9 @@ impl HeldLocks {
         };
         // The kinds of earlier locks are not saved. Programs mark their shared memory with a lock on one byte.
         self.has_locked_a_part |= range.as_ref().is_some_and(|range| range.start() == range.end());
-        self.holders.entry(holder).or_default().handles.entry(Handle(handle)).or_default().extend(range);
+        let holding = self.holders.entry(holder).or_default();
+        holding.exclusive.extend(range.clone());
+        holding.handles.entry(Handle(handle)).or_default().extend(range);
     }
 
     /// The ranges that meta must unlock for each holder in `unlocking`.
@@ -217,6 +264,7 @@ impl HeldLocks {
     }
 
     pub fn clear_held(&mut self) {
+        self.holders.values_mut().for_each(|holding| holding.exclusive.clear());
         self.holders.values_mut().flat_map(|holding| holding.handles.values_mut()).for_each(Vec::clear);
     }
 
@@ -237,11 +285,25 @@ impl HeldLocks {
     }
 
     pub fn granted(&mut self, handle: Handle, lock: &Lock) {
+        self.tenure += u64::from(!self.holds_any());
+        if !self.holds_any() && self.unlocking.is_empty() {
+            self.held_since = Moment::now();
+        }
         self.has_locked_a_part = self.has_locked_a_part()
             || (lock.kind == LockKind::Write && (lock.start, lock.end) != (0, u64::MAX));
         let holding = self.holding(lock);
         holding.subtract(lock);
         holding.handles.entry(handle).or_default().push(lock.start..=lock.end);
+        holding.exclusive.extend((lock.kind == LockKind::Write).then_some(lock.start..=lock.end));
+        holding.granted_at = Moment::now();
+    }
+
+    /// For a request that fails although meta has granted it. Returns the ranges that meta must unlock.
+    pub fn give_back(&mut self, lock: &Lock) -> (Holder, Ranges) {
+        self.unlocking.push((lock.family, lock.owner));
+        let holding = self.holding(lock);
+        holding.closes += 1;
+        ((lock.family, lock.owner), holding.not_held())
     }
 
     /// Forgets the matching handles' locks, and returns the ranges that meta must unlock for each holder.

@@ -89,6 +89,15 @@ impl OpenFile {
         !self.is_closing.swap(true, SeqCst)
     }
 
+    pub fn is_closing(&self) -> bool {
+        self.is_closing.load(SeqCst)
+    }
+
+    /// Whether the file has had dropped writes while this handle was open.
+    pub fn has_seen_dropped_writes(&self, state: &State) -> bool {
+        state.errors.has_dropped_since(&self.errors_at_open)
+    }
+
     pub fn record_write_error(&self, error: &Error) {
         if self.first_write_error.set(error.clone()).is_ok() {
             warn_if_unsaved(self.save(|saved| saved.first_write_error = Some(SavedError::from(error))));

@@ -191,7 +191,8 @@ impl Client {
     ) -> Result<()> {
         check_same_volume(parent, new_parent)?;
         let core = &self.core;
-        let check = core.check_of_locks(&[(parent, name), (new_parent, new_name)])?;
+        let paths = [(parent, name), (new_parent, new_name)];
+        let check = core.check_of_locks(&paths)?;
         let mut releases = Vec::from_iter(core.prepare_to_move(parent, name)?);
         releases.extend(match mode {
             RenameMode::Replace => core.release_before_unlink(new_parent, new_name),
@@ -203,7 +204,14 @@ impl Client {
         );
         let (name, new_name) = (name.to_vec(), new_name.to_vec());
         let operation = Operation::Rename { parent, name, new_parent, new_name, mode, requester: by };
-        core.session(VolumeId::of(parent))?.call_checking(releases, operation, check).map(drop)
+        let outcome = core.session(VolumeId::of(parent))?.call_checking(releases, operation, check);
+        outcome.map(drop).inspect_err(|error| {
+            let moved = paths.iter().take(if mode == RenameMode::Exchange { 2 } else { 1 });
+            let moved = moved.filter(|_| error.is(meta::Error::DroppedWrites));
+            moved
+                .flat_map(|&(parent, name)| core.lookup(parent, name))
+                .for_each(|it| log_losses_below(&it.0));
+        })
     }
 
     /// Makes the root of another volume appear under a new name, for good.
@@ -380,7 +388,7 @@ impl Core {
                 Err(error) => return Err(error),
             };
             let mut state = inode.state.lock();
-            self.check_no_lost_lock(&mut state)?;
+            self.check_no_lost_lock(&mut state, None)?;
             if state.locks.holds_any() {
                 locked.push((inode.clone(), state.errors.counts()));
             }
@@ -403,6 +411,38 @@ impl Core {
         let (inode, _) = self.lookup(parent, name)?;
         self.prepare_to_publish(&inode)?;
         let is_directory = inode.state.lock().is_directory();
+        if is_directory {
+            self.check_own_losses_below(&inode)?;
+        }
         Ok(self.release_early(&inode, true, is_directory))
+    }
+
+    /// Meta checks the losses that it knows of in the rename itself. Only this client knows of the stores that it has dropped.
+    fn check_own_losses_below(&self, directory: &Inode) -> Result<()> {
+        let inodes = self.inodes.of(directory.session.volume).into_iter();
+        let failed =
+            Vec::from_iter(inodes.filter(|it| it.state.lock().has_error_to_report()).map(|it| it.id));
+        let check = |files: &[InodeId]| {
+            directory.session.call(Operation::CheckLosses { directory: directory.id, files: files.to_vec() })
+        };
+        // Every page is sent, so that a repeat finds nothing left to report.
+        let outcomes = Vec::from_iter(failed.chunks(meta::MAX_PAGE_ITEMS).map(check));
+        outcomes
+            .into_iter()
+            .try_for_each(|outcome| outcome.map(drop))
+            .inspect_err(|_| log_losses_below(directory))
+    }
+}
+
+fn log_losses_below(directory: &Inode) {
+    let is_directory = directory.state.lock().is_directory();
+    let ask = || directory.session.call(Operation::ListLosses { directory: directory.id });
+    if is_directory && let Ok(Reply::Names(paths)) = ask() {
+        for path in paths {
+            tracing::warn!(
+                "a directory's rename fails once, because {:?} below it has lost writes, or its writer is silent",
+                String::from_utf8_lossy(&path)
+            );
+        }
     }
 }

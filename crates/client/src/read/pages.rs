@@ -120,6 +120,7 @@ impl Client {
 
     /// Has the file's pages dropped in the background. For pages that were read through an earlier client.
     pub fn drop_stale_pages(&self, inode: InodeId) {
+        self.core.inodes.get(inode).inspect(|inode| inode.state.lock().record_mapped());
         self.core.inodes.invalidator.drop_pages(inode, true);
     }
 
@@ -182,6 +183,11 @@ impl PageLease {
     /// Call before each attempt at the read. Returns the file's size, which stays as it is unless this host changes it.
     pub fn acquire(&mut self) -> Result<u64> {
         let (core, inode) = (&self.core, &self.file.inode);
+        // The holders of a lost lock must be inspected before they can store and unmap.
+        if self.file.options.write {
+            core.note_mappable(inode.id);
+        }
+        core.bars_stores(inode.id);
         let state = &mut inode.state.lock();
         let mut awaited = Duration::ZERO;
         if let Some((_, since)) = self.held.take() {
@@ -191,6 +197,8 @@ impl PageLease {
         }
         self.file.check_reads(state)?;
         core.lease_for_pages(inode, state).map_err(Error::for_open_file)?;
+        core.check_mapping(state)?;
+        state.record_mapped();
         let (pages, now) = (&mut state.pages, Moment::now());
         pages.are_all_pending |= !pages.may_exist;
         pages.may_exist = true;

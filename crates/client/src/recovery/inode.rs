@@ -9,7 +9,7 @@ use std::collections::{HashMap, HashSet};
 
 use catena_recovery::RecoveryTable;
 
-use super::records::{Saved, SavedError, SavedFile, SavedLock, warn_if_unsaved};
+use super::records::{Saved, SavedError, SavedFile, SavedLock, SavedSharer, warn_if_unsaved};
 use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::Holder;
 use crate::inode::State;
@@ -20,11 +20,12 @@ pub(crate) struct InodeRecords {
     table: RecoveryTable,
     file: Option<Box<Saved<SavedFile>>>,
     locks: HashMap<SavedLock, Saved<SavedLock>>,
+    sharers: HashMap<Holder, Saved<SavedSharer>>,
 }
 
 impl InodeRecords {
     pub fn new(table: RecoveryTable) -> Self {
-        Self { table, file: None, locks: HashMap::new() }
+        Self { table, file: None, locks: HashMap::new(), sharers: HashMap::new() }
     }
 
     fn is_marked(&self) -> bool {
@@ -40,8 +41,12 @@ impl InodeRecords {
 
 impl SavedLock {
     fn holder(&self) -> Holder {
-        (if self.is_flock { LockFamily::Flock } else { LockFamily::Posix }, self.owner)
+        holder(self.is_flock, self.owner)
     }
+}
+
+fn holder(is_flock: bool, owner: u64) -> Holder {
+    (if is_flock { LockFamily::Flock } else { LockFamily::Posix }, owner)
 }
 
 impl State {
@@ -83,7 +88,7 @@ impl State {
             return Ok(());
         }
         self.try_save()?;
-        let (inode, InodeRecords { table, locks, .. }) = (self.id, &mut self.records);
+        let (inode, InodeRecords { table, locks, sharers, .. }) = (self.id, &mut self.records);
         let current: HashSet<_> = (self.locks.facts(has_changed))
             .map(|((family, owner), fact)| SavedLock {
                 inode,
@@ -98,6 +103,16 @@ impl State {
             }
         }
         locks.retain(|lock, _| !has_changed(lock.holder()) || current.contains(lock));
+        let current = HashSet::<Holder>::from_iter(self.locks.sharers().filter(|&it| has_changed(it)));
+        sharers.retain(|holder, _| !has_changed(*holder) || current.contains(holder));
+        for holder @ (family, owner) in current {
+            if let Entry::Vacant(entry) = sharers.entry(holder) {
+                entry.insert(Saved::insert(
+                    table,
+                    SavedSharer { inode, is_flock: family == LockFamily::Flock, owner },
+                )?);
+            }
+        }
         Ok(())
     }
 
@@ -147,5 +162,12 @@ impl State {
     pub(super) fn restore_lock(&mut self, saved: Saved<SavedLock>) {
         self.locks.restore(saved.holder(), saved.fact);
         self.records.locks.insert(*saved, saved);
+    }
+
+    /// Adopts a predecessor's record, once its locks have been restored.
+    pub(super) fn restore_sharer(&mut self, saved: Saved<SavedSharer>) {
+        let holder = holder(saved.is_flock, saved.owner);
+        self.locks.restore_sharer(holder);
+        self.records.sharers.insert(holder, saved);
     }
 }

@@ -13,6 +13,7 @@
 //! | [`SavedKnownLoss`] | Has that handle report the dropped writes that other handles have reported since. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
+//! | [`SavedSharer`], [`SavedLostLock`] | Knows which locks are exclusive, and goes on stopping the holders of those that are lost. |
 //!
 //! Leases and cached data are not saved. The successor starts with none, and meta fences the files that the predecessor
 //! was writing before it grants a lease on them.
@@ -128,6 +129,12 @@ impl Core {
             self.has_used_locks.store(true, SeqCst);
             locked.insert(inode.id, inode);
         }
+        for saved in Saved::<SavedSharer>::inherit(&self.recovery)? {
+            if let Some(inode) = locked.get(&saved.inode) {
+                inode.state.lock().restore_sharer(saved);
+            }
+        }
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.restore_lost_lock(saved));
         for inode in locked.into_values() {
             let unlocks = PendingUnlocks::of_predecessor(&inode, |handle| self.handles.get(handle).is_ok());
             if !unlocks.is_empty() {

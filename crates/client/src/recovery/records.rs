@@ -87,6 +87,21 @@ pub(crate) struct SavedLock {
     pub fact: LockFact,
 }
 
+/// A holder whose locks are all shared. Without this record they may be exclusive.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedSharer {
+    pub inode: InodeId,
+    pub is_flock: bool,
+    pub owner: u64,
+}
+
+/// A handle that has [lost a lock](crate::lost_locks).
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedLostLock {
+    pub handle: u64,
+    pub was_exclusive: bool,
+}
+
 /// What is known of a lock holder.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum LockFact {
@@ -140,6 +155,14 @@ impl Value for SavedFile {
 
 impl Value for SavedLock {
     const KIND: Kind = Kind(5);
+}
+
+impl Value for SavedSharer {
+    const KIND: Kind = Kind(75);
+}
+
+impl Value for SavedLostLock {
+    const KIND: Kind = Kind(76);
 }
 
 impl Value for SavedEra {
@@ -293,6 +316,8 @@ mod tests {
             unreported_error: error(28),
         };
         check(file, Kind(4), &[0, 9, 1, 3, 2, 1, 1, 10, 1, b'e', 1, 56, 1, b'e']);
+        check(SavedSharer { inode, is_flock: true, owner: 6 }, Kind(75), &[0, 9, 1, 6]);
+        check(SavedLostLock { handle: 7, was_exclusive: true }, Kind(76), &[0, 7, 1]);
         let lock = |fact| SavedLock { inode, is_flock: true, owner: 6, fact };
         check(lock(LockFact::Requested { handle: 7 }), Kind(5), &[0, 9, 1, 6, 0, 7]);
         check(lock(LockFact::Held { handle: 7, start: 2, end: 3 }), Kind(5), &[0, 9, 1, 6, 1, 7, 2, 3]);

@@ -29,7 +29,7 @@ pub(crate) use table::SessionTable;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::{Error, Result, interrupt};
+use crate::{Error, Result, interrupt, lost_locks};
 
 /// A call may wait behind a dead client's lease. The keep-alive thread notices a dead leader long before this.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -317,7 +317,9 @@ impl Session {
             (call.client, call.join_serial, call.oldest_in_flight) =
                 (joined.client, joined.serial, self.oldest_in_flight());
             // Meta refuses this copy if the session loses anything after the check, because the join serial changes.
-            match check() {
+            let check_caller =
+                || if is_programs_change(&call.operation) { lost_locks::check_caller() } else { Ok(()) };
+            match check_caller().and_then(|()| check()) {
                 Err(error) if !in_doubt => return Err(error),
                 checked => withdrawn_for = withdrawn_for.or(checked.err()),
             }
@@ -350,6 +352,27 @@ fn unsent_call(ticket: &Ticket, releases: Vec<Release>, operation: Operation) ->
         operation,
         withdraw: false,
     }
+}
+
+/// Whether the call makes the change that a program has asked for, rather than finish one or manage a lease.
+fn is_programs_change(operation: &Operation) -> bool {
+    use Operation::*;
+    matches!(
+        operation,
+        Create { .. }
+            | Link { .. }
+            | Remove { .. }
+            | Rename { .. }
+            | SetAttributes { .. }
+            | SetXattr { .. }
+            | RemoveXattr { .. }
+            | Preallocate { .. }
+            | Deallocate { .. }
+            | Reserve { .. }
+            | Append { .. }
+            | OrderAppend { .. }
+            | OrderDirectAppend { .. }
+    )
 }
 
 /// The changes among these may wait for as long as a chain is down, and withdrawing one leaves no client state half
@@ -385,6 +408,9 @@ fn changes_nothing(operation: &Operation) -> bool {
             | List { .. }
             | CheckNames { .. }
             | CheckReadersWait { .. }
+            | ReportMapping { .. }
+            | CheckLosses { .. }
+            | ListLosses { .. }
             | GetXattr { .. }
             | ListXattrs { .. }
             | TestLock { .. }

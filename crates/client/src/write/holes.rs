@@ -157,6 +157,9 @@ impl Core {
         loop {
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;
+            if crate::lost_locks::check_caller_unlocking(&mut state)? {
+                continue;
+            }
             state.frozen.check_not_lost(&range)?;
             if let Some(missing) = state.missing_quota_to_punch(&range, state.attributes.size) {
                 self.ask_for_quota(inode, &mut state, missing)?;

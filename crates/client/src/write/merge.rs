@@ -177,6 +177,7 @@ impl Client {
             self.core.tasks.run(move || core.empty_write_backs(&inode));
         }
         let write_back = WriteBack { file: file.clone(), range: range.clone(), merge, _credit };
+        state.stores.written_back_at = Moment::now();
         state.write_backs.queue.push_back(Arc::new(write_back));
         core.inodes.watch(inode, state);
         if state.pages.keepers.is_any() {
@@ -372,7 +373,7 @@ impl Core {
         let (lease_generation, &WriteBacks { applied, uncovered, are_overtaken, .. }) =
             (state.lease_generation, &state.write_backs);
         let rivals = |position| match applied + position < uncovered {
-            _ if are_overtaken => Rivals::LaterWrites,
+            _ if are_overtaken || self.bars_stores(inode.id) => Rivals::LaterWrites,
             true => Rivals::Stores,
             false => Rivals::None,
         };

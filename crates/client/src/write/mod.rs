@@ -194,7 +194,7 @@ impl Client {
         self.core.check_running()?;
         let mut state = file.inode.state.lock();
         file.check_writes(&state)?;
-        self.core.check_no_lost_lock(&mut state)?;
+        self.core.check_no_lost_lock(&mut state, Some(handle))?;
         drop(state);
         let outcome = change(&file).map_err(Error::for_open_file);
         let value = outcome.inspect_err(|error| {
@@ -329,6 +329,9 @@ impl Core {
             }
             self.lease_to_buffer(&file.inode, state, write.want, write.unsynced())?;
             file.check_writes(state)?;
+            if crate::lost_locks::check_caller_unlocking(state)? {
+                continue;
+            }
             let position = write.position;
             let is_uncertain = matches!(position, Position::FromKernel(offset) if !offset.is_certain(state));
             if let Some(offset) = position.offset().filter(|_| !is_uncertain) {

@@ -3,23 +3,45 @@
 //! The kernel reports no store, so any page of a file that is open for writing may be modified. Under either lease:
 //!
 //! - **A lock carries its holder's stores to the next holder.** Before a lock is given up, the stores to *every* file are
-//!   put where other hosts' reads find them, since a lock on one file may guard another. An owner's are there already.
+//!   made durable, since a lock on one file may guard another.
 //! - **No store replaces a later write.** Another host's write waits until the pages have been written back. If it has not
 //!   waited, because this host was out of reach, the stores are *overtaken*. They are dropped, and the next sync fails.
+//! - **Programs that share memory start afresh once stores to it are lost.** SQLite and LMDB never sync that file. Each user keeps a
+//!   lock on a part of it, and the first user rebuilds it. So its locks and page reads fail until those users have closed it. Meta does
+//!   the same for the users on other hosts.
 //!
 //! An owner that only readers are waiting for keeps its pages, since a `read` into a mapping would lose its bytes in a drop.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use catena_types::InodeId;
-use catena_wire::meta::{AfterCommit, LeaseMode, Want};
+use catena_types::{Feature, InodeId, Moment};
+use catena_wire::meta::{AfterCommit, LeaseMode, LockKind, Operation, Want};
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
-use crate::{Client, Result};
+use crate::{Client, Error, Lock, LockFamily, Result};
+
+/// What locks must know of one file's stores.
+#[derive(Default)]
+pub(crate) struct Stores {
+    /// Pages have been read since the file was opened for writing.
+    pub is_mapped: bool,
+    /// So many of its write-backs are durable, or recorded as dropped.
+    durable_write_backs: u64,
+    /// When the latest write-back arrived.
+    pub written_back_at: Moment,
+    /// The [tenure](crate::handle::locks::HeldLocks::tenure) in which meta was last told of the mapping.
+    announced_in: Option<u64>,
+    /// When the latest writes were dropped of which meta has been told.
+    reported_drop: Option<Moment>,
+}
 
 impl State {
+    pub fn record_mapped(&mut self) {
+        self.stores.is_mapped |= self.writable_opens > 0;
+    }
+
     pub fn may_have_modified_pages(&self) -> bool {
         self.writable_opens > 0 && (self.pages.may_exist || self.invalidator.is_dropping(self.id))
     }
@@ -61,20 +83,78 @@ impl Client {
 }
 
 impl Core {
-    /// Returns once every store so far is seen by any host's next read or load, or has been recorded as dropped.
-    pub fn publish_stores(&self) -> Result<()> {
+    /// Returns once every store so far is seen by any host's next read, and those made `since` then are durable, unless they have been
+    /// recorded as dropped. Gives each mapped file that has had any dropped, with the last time.
+    pub fn publish_stores(self: &Arc<Self>, since: Moment) -> Result<Vec<(InodeId, Moment)>> {
         let writable = self.handles.all().into_iter().filter(|file| file.options.write);
+        let mut drops = Vec::new();
         for inode in BTreeMap::from_iter(writable.map(|file| (file.inode.id, file.inode.clone()))).values() {
             let state = &mut inode.state.lock();
-            if state.owner.is_some() && !state.pages.are_staying {
-                continue;
+            self.sync_stores(inode, state, since)?;
+            let dropped_at = state.errors.dropped_at().filter(|_| state.stores.is_mapped);
+            let is_locked = state.locks.holds_any() || !state.locks.unlocking.is_empty();
+            if is_locked && dropped_at > state.stores.reported_drop {
+                Guard::unlocked(state, || self.report_mapping(inode, true))?;
+                state.stores.reported_drop = dropped_at;
             }
-            if state.may_have_modified_pages()
-                && !Guard::unlocked(state, || self.inodes.invalidator.write_back(inode.id))
-            {
-                Guard::unlocked(state, || self.drop_pages_of(|other| other.id == inode.id))?;
-            }
+            drops.extend(dropped_at.map(|at| (inode.id, at)));
+        }
+        Ok(drops)
+    }
+
+    fn sync_stores(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, since: Moment) -> Result<()> {
+        if state.may_have_modified_pages()
+            && !Guard::unlocked(state, || self.inodes.invalidator.write_back(inode.id))
+        {
+            Guard::unlocked(state, || self.drop_pages_of(|other| other.id == inode.id))?;
+        }
+        if state.owner.is_none() || state.pages.are_staying {
             inode.await_write_backs(state)?;
+        }
+        let latest = state.write_backs.latest();
+        // Earlier stores may be waiting for a chain that is down, which must not hold up unrelated locks.
+        if state.stores.durable_write_backs < latest && state.stores.written_back_at >= since {
+            inode.await_write_backs(state)?;
+            // One that is still queued has not been answered, so the sync may miss it.
+            let are_all_applied = state.write_backs.is_empty();
+            self.committing(inode, state, Self::sync)?;
+            if are_all_applied {
+                state.stores.durable_write_backs = state.stores.durable_write_backs.max(latest);
+            }
+        }
+        Ok(())
+    }
+
+    /// Call before asking for a lock. Tells meta if the locks that this client has may be those of a program that shares memory.
+    pub fn announce_mapping(&self, inode: &Inode, lock: &Lock) -> Result<()> {
+        let state = &mut inode.state.lock();
+        let tenure = Some(state.locks.tenure);
+        if (lock.family, lock.kind) == (LockFamily::Posix, LockKind::Write)
+            && state.stores.is_mapped
+            && state.stores.announced_in != tenure
+            && state.locks.handles_with_parts().next().is_some()
+        {
+            Guard::unlocked(state, || self.report_mapping(inode, false))?;
+            state.stores.announced_in = tenure;
+        }
+        Ok(())
+    }
+
+    fn report_mapping(&self, inode: &Inode, has_lost_stores: bool) -> Result<()> {
+        if self.io.chunks.format_level().allows(Feature::LockedMappings) {
+            inode.session.call(Operation::ReportMapping { inode: inode.id, has_lost_stores })?;
+        }
+        Ok(())
+    }
+
+    /// Fails while a descriptor that has lost stores to the file keeps a lock on a part of it.
+    pub fn check_mapping(&self, state: &State) -> Result<()> {
+        if !state.stores.is_mapped || state.errors.latest().is_none() {
+            return Ok(());
+        }
+        let mut files = state.locks.handles_with_parts().flat_map(|handle| self.handles.get(handle));
+        if files.any(|file| file.options.write && file.has_seen_dropped_writes(state)) {
+            return Err(Error::from(catena_wire::meta::Error::StoresLost));
         }
         Ok(())
     }

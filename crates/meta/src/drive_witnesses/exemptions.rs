@@ -11,6 +11,7 @@ pub fn needs_witnesses(change: &Change, tree: &Tree) -> bool {
         | Change::Session { .. }
         | Change::Silence { .. }
         | Change::Outcome { .. }
+        | Change::LockedMapping { .. }
         | Change::Locks { .. } => false,
         // A leader that lacks the end of some work does that work again.
         Change::WriteEpoch { write_epoch: None, .. }

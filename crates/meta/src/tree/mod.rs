@@ -87,6 +87,7 @@ pub struct Tree {
     pub sync_states: SyncStates,
     pub preallocations: BTreeMap<InodeId, Preallocation>,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
+    pub locked_mappings: BTreeMap<InodeId, MappingState>,
     pub sessions: BTreeMap<ClientId, SessionState>,
     /// In seconds, for the live sessions that have been silent for some time.
     pub silences: BTreeMap<ClientId, u32>,
@@ -161,6 +162,7 @@ impl Tree {
             Change::Locks { inode, locks } => {
                 set(&mut self.locks, inode, (!locks.is_empty()).then_some(locks))
             }
+            Change::LockedMapping { inode, state } => set(&mut self.locked_mappings, inode, state),
             Change::Session { client, state } => {
                 if state.is_none() {
                     self.forget_outcomes(client, u64::MAX);

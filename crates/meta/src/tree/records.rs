@@ -157,11 +157,19 @@ pub struct HeldLock {
     pub lock: Lock,
 }
 
+/// The state of a file that some client has mapped while it had locks on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MappingState {
+    Intact,
+    /// A client may have lost stores in the middle of an update.
+    Spoiled,
+}
+
 /// The durable part of a session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionState {
     Active,
-    /// Its lease has run out, so nobody waits for it. It still keeps these unlinked files. The volume's root in this
+    /// Its lease has run out, so nobody waits for it. It still keeps these files, linked or not. The volume's root in this
     /// list means that the session may have any other unlinked file open too, because it expired before it had told a
     /// new leader which.
     Expired {
@@ -363,6 +371,8 @@ pub enum Change {
     WriteHistory { inode: InodeId, history: Option<WriteHistory> },
     /// What the volume knows of a chain's rollbacks.
     Doubts { chain: ChainId, doubts: ChainDoubts },
+    /// Needs `Feature::LockedMappings`.
+    LockedMapping { inode: InodeId, state: Option<MappingState> },
 }
 
 /// The space that `fallocate` has set aside for a file.

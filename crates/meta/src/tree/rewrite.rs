@@ -184,6 +184,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&(directory, interval_seconds), &schedule) in &tree.snapshots.schedules {
         changes.push(Change::Schedule { directory, interval_seconds, schedule: Some(schedule) });
     }
+    for (&inode, &state) in &tree.locked_mappings {
+        changes.push(Change::LockedMapping { inode, state: Some(state) });
+    }
     for (&inode, locks) in &tree.locks {
         changes.push(Change::Locks { inode, locks: locks.clone() });
     }

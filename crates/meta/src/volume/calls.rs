@@ -121,7 +121,14 @@ impl Volume {
     pub(super) fn attempt(&mut self, mut waiter: Waiter, calls: Option<usize>) {
         self.contention.begin_attempt();
         self.waiters.last_blocked = None;
-        match self.resume(&waiter).map_err(|error| self.wait_if_space_is_coming(error, waiter.since)) {
+        let outcome = self.resume(&waiter);
+        if let Err(AttemptError::Fail(
+            Error::ByteQuota | Error::FileQuota | Error::VolumeFull | Error::NoSpace,
+        )) = outcome
+        {
+            self.free_files_kept_for_expired_sessions();
+        }
+        match outcome.map_err(|error| self.wait_if_space_is_coming(error, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(AttemptError::Fail(error)) => self.answer(&waiter, Err(error)),
             Err(AttemptError::Wait(inode)) if !self.may_wait(&waiter, inode, calls) => {
@@ -375,6 +382,14 @@ impl Volume {
                 self.open(waiter, inode, purpose)?;
                 return self.acquire(waiter.context(), inode, Want::Name).map(reply);
             }
+            &Operation::ReportMapping { inode, has_lost_stores } => {
+                self.record_mapping(inode, client, has_lost_stores);
+                return Ok(Reply::Done);
+            }
+            Operation::CheckLosses { directory, files } => {
+                return self.report_losses_below(waiter, &[*directory], files).map(|()| Reply::Done);
+            }
+            Operation::ListLosses { directory } => return Ok(self.list_losses(*directory)),
             Operation::AwaitFence { inode } => {
                 return self.await_fence(*inode, Some(client)).map(|()| Reply::Done);
             }

@@ -48,6 +48,8 @@ pub struct Cleanup {
     unused: VecDeque<(Moment, InodeId)>,
     /// The inodes that were unlinked before this term. A session that this leader has not heard from may have them open.
     inherited: BTreeSet<InodeId>,
+    /// The files that were unlinked while an expired session held them, which could not be asked whether it has them open.
+    kept_for_expired: BTreeSet<InodeId>,
     /// When the holders of unlinked inodes were last reminded to release them.
     reminded: Moment,
     /// Files whose writers may have left chunks that no layout refers to.
@@ -67,6 +69,7 @@ impl Cleanup {
         Self {
             unused,
             inherited: tree.orphans.clone(),
+            kept_for_expired: BTreeSet::new(),
             reminded: now,
             needs_sweep: BTreeSet::new(),
             max_listed: u64::MAX,
@@ -238,17 +241,36 @@ impl Volume {
         }
     }
 
-    /// An inode has lost its last link.
+    /// An inode has lost its last link. An expired session keeps its hold, since it may have the file open, and is told when it returns.
     pub(super) fn orphaned(&mut self, inode: InodeId) {
         self.quota_ledger.last_unlink = self.now.moment;
         for client in self.leases.holders(inode).collect::<Vec<_>>() {
-            if self.tree.is_expired(client) {
+            if self.tree.is_expired(client) && self.tree.file(inode).is_err() {
                 self.evict(inode, client);
+            } else if self.tree.is_expired(client) {
+                // A removal counts as a use of the file. Otherwise a dead host's unsynced chunks would stay for an hour.
+                if self.tree.writers.contains(&(inode, client))
+                    && self.may_have_unsynced_writes(inode, client)
+                {
+                    self.take_mode(inode, client, true);
+                }
+                self.cleanup.kept_for_expired.insert(inode);
             } else {
                 self.tell_unlinked(inode, client);
             }
         }
         self.queue_if_unused(inode);
+    }
+
+    /// For a call that lacks room. Most of a dead host's holds are on files that it had closed, and those must not keep live hosts from
+    /// writing for an hour. If the host does return with such a file open, it gets `EIO`.
+    pub(super) fn free_files_kept_for_expired_sessions(&mut self) {
+        for inode in std::mem::take(&mut self.cleanup.kept_for_expired) {
+            for client in Vec::from_iter(self.leases.holders(inode).filter(|&it| self.tree.is_expired(it))) {
+                self.evict(inode, client);
+                self.quota_ledger.last_unlink = self.now.moment;
+            }
+        }
     }
 
     pub(super) fn queue_if_unused(&mut self, inode: InodeId) {
@@ -311,6 +333,7 @@ impl Volume {
 
     fn remove_inode(&mut self, inode: InodeId) {
         self.cleanup.inherited.remove(&inode);
+        self.cleanup.kept_for_expired.remove(&inode);
         self.discard(inode, self.tree.inodes[&inode].layout.clone());
         for name in self.tree.xattrs_of(inode).map(|(name, _)| name.clone()).collect::<Vec<_>>() {
             self.change(Change::Xattr { inode, name, value: None });
@@ -323,6 +346,7 @@ impl Volume {
         }
         self.clear_appending(inode);
         self.set_locks(inode, Vec::new());
+        self.set_mapping_state(inode, None);
         self.truncate_gaps(inode, 0);
         self.forget_dropped_writes(inode);
         if self.tree.snapshots.frozen_below.contains_key(&inode) {

@@ -32,7 +32,7 @@ const MAX_WAITS_FOLLOWED: usize = 256;
 const MAX_LOCKS_READ: usize = 10 * MAX_LOCKS_PER_FILE;
 
 impl HeldLock {
-    fn same_holder(&self, other: &Self) -> bool {
+    pub(super) fn same_holder(&self, other: &Self) -> bool {
         (self.client, self.lock.flock, self.lock.owner) == (other.client, other.lock.flock, other.lock.owner)
     }
 
@@ -102,6 +102,9 @@ impl Volume {
         let locks = with_lock(self.tree.locks(inode), wanted);
         if locks.len() > MAX_LOCKS_PER_FILE {
             return Err(Error::TooManyLocks.into());
+        }
+        if lock.kind == LockKind::Write {
+            self.unspoil_if_unused(inode);
         }
         self.set_locks(inode, locks);
         Ok(())
@@ -184,30 +187,46 @@ impl Volume {
         Vec::from_iter(changed).into_iter().for_each(|(inode, locks)| self.set_locks(inode, locks));
     }
 
-    /// The first live lock in the way. An expired session in the way loses all its locks on the inode, and its write
-    /// lease, unless it [keeps them for now](Self::keeps_locks).
+    /// The first lock in the way that cannot be taken from an expired session.
     fn blocker(&mut self, inode: InodeId, wanted: HeldLock) -> Result<Option<HeldLock>, Error> {
         self.tree.record(inode)?;
         if wanted.lock.first > wanted.lock.last {
             return Err(Error::Invalid);
         }
         loop {
-            match self.tree.locks(inode).iter().find(|held| held.blocks(&wanted)) {
-                Some(&HeldLock { client, .. })
-                    if self.tree.is_expired(client) && !self.keeps_locks(client, inode) =>
-                {
-                    self.drop_locks(inode, client);
-                    if self.tree.writers.contains(&(inode, client)) {
-                        self.take_mode(inode, client, true);
-                    }
-                }
-                blocker => return Ok(blocker.copied()),
+            match self.tree.locks(inode).iter().find(|held| held.blocks(&wanted)).copied() {
+                Some(held) if self.take_locks_if_expired(inode, held.client) => {}
+                blocker => return self.check_not_spoiled(inode, wanted).map(|()| blocker),
             }
         }
     }
 
+    /// An expired session loses all its locks on the inode, and its write lease, unless it [keeps them for now](Self::keeps_locks).
+    /// Returns whether it has lost them.
+    pub(super) fn take_locks_if_expired(&mut self, inode: InodeId, client: ClientId) -> bool {
+        if !self.tree.is_expired(client) || self.keeps_locks(client, inode) {
+            return false;
+        }
+        let is_exclusive = |held: &HeldLock| held.client == client && held.lock.kind == LockKind::Write;
+        if self.tree.locks(inode).iter().any(is_exclusive) {
+            // If it returns with a write still on its way to a shared file, the next holder must wait for that write.
+            let shared = self.shared.keys().filter(|&&it| self.tree.writers.contains(&(it, client)));
+            let shared = Vec::from_iter(shared.copied().filter(|&it| self.leases.owner(it).is_none()));
+            shared.into_iter().for_each(|shared| self.suspect(shared));
+        }
+        self.spoil_updates_of(client);
+        self.drop_locks(inode, client);
+        if self.tree.writers.contains(&(inode, client)) {
+            self.take_mode(inode, client, true);
+        }
+        true
+    }
+
     pub(super) fn set_locks(&mut self, inode: InodeId, locks: Vec<HeldLock>) {
         if locks != self.tree.locks(inode) {
+            if locks.is_empty() {
+                self.forget_intact_mapping(inode);
+            }
             self.change(Change::Locks { inode, locks });
             self.waiters.wake(inode);
         }

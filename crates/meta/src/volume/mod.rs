@@ -48,7 +48,9 @@ mod holders;
 mod jobs;
 mod journal;
 mod leases;
+mod locked_mappings;
 mod locks;
+mod losses_below;
 mod namespace;
 mod preallocations;
 mod proposals;
@@ -225,6 +227,7 @@ pub struct Volume {
     unstored_gap_ends: GapEnds,
     /// The same.
     unstored_sync_states: SyncStates,
+    reported_losses: losses_below::ReportedLosses,
     quota_ledger: QuotaLedger,
     room: room::RoomLedger,
     cleanup: Cleanup,
@@ -268,6 +271,7 @@ impl Volume {
             jobs: Jobs::default(),
             unstored_gap_ends: GapEnds::new(),
             unstored_sync_states: SyncStates::new(),
+            reported_losses: BTreeMap::new(),
             quota_ledger: QuotaLedger::default(),
             room: Default::default(),
             barriers: Barriers::default(),

@@ -54,6 +54,8 @@ const MIN_STORED_SILENCE: Duration = Duration::from_secs(2);
 /// The most holds in a volume. A new leader must hear of every hold before it allows most changes, so this
 /// bounds the time that a failover takes.
 pub const MAX_HOLDS: usize = 300_000;
+/// The most linked files that are stored for an expired session.
+const MAX_STORED_HOLDS: usize = 4096;
 const LIMITS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// One client's session, as far as it is not stored.
@@ -246,7 +248,8 @@ impl Volume {
                     if orphans.contains(&self.settings.volume.root()) {
                         self.sessions.with_unknown_holds.insert(client);
                     }
-                    orphans.retain(|inode| self.tree.orphans.contains(inode));
+                    orphans
+                        .retain(|&inode| self.tree.orphans.contains(&inode) || self.tree.file(inode).is_ok());
                     orphans.into_iter().for_each(|inode| self.edit_hold(inode, client, |_| ()));
                 }
             }
@@ -628,6 +631,7 @@ impl Volume {
         session.lock_queries.clear();
         let held = session.held.clone();
         let mut orphans = Vec::from_iter(held.intersection(&self.tree.orphans).copied());
+        orphans.extend(self.files_that_may_be_open(client, &held));
         if self.sessions.is_unreclaimed(client) {
             self.sessions.with_unknown_holds.insert(client);
         }
@@ -645,6 +649,15 @@ impl Volume {
         self.backlogs.acknowledge_session(client);
         self.stop_awaiting(client);
         self.note_whether_all_have_expired();
+    }
+
+    /// The linked files that a later leader must keep for an expired session. Those that it has a lease on come first, then the newest.
+    fn files_that_may_be_open(&self, client: ClientId, held: &BTreeSet<InodeId>) -> Vec<InodeId> {
+        let is_linked = |&inode: &InodeId| self.tree.file(inode).is_ok_and(|file| file.record.links > 0);
+        let mut files = Vec::from_iter(held.iter().rev().copied().filter(is_linked));
+        files.sort_by_cached_key(|&inode| self.hold_or_default(inode, client).mode == LeaseMode::None);
+        files.truncate(MAX_STORED_HOLDS);
+        files
     }
 
     fn stop_awaiting(&mut self, client: ClientId) {

@@ -171,6 +171,7 @@ impl Volume {
     pub(super) fn record_unsynced(&mut self, inode: InodeId, owner: ClientId, unsynced: Unsynced) {
         let unsynced = if self.knows_sync_states(owner) { unsynced } else { Unsynced::Writes };
         self.edit_sync_state(inode, |state| state.unsynced = unsynced);
+        self.forget_reports_if_intact(inode);
     }
 
     /// For a writer whose mode is about to end. Whatever it has not published by now is dropped.
@@ -178,6 +179,10 @@ impl Volume {
         if abandoned || self.has_range_lease(inode, client) {
             self.record_dropped(inode, self.unsynced_of(inode, client));
         }
+        if abandoned {
+            self.spoil_if_updating(inode, client);
+        }
+        self.forget_reports_if_intact(inode);
         self.limit_early_appends(inode, client);
         self.edit_sync_state(inode, |state| state.unsynced = Unsynced::default());
     }
@@ -217,6 +222,7 @@ impl Volume {
         // A client with a names lease opens the file without asking, and would take the loss for a later one.
         self.recall(inode, &[Right::Names], None)?;
         self.edit_sync_state(inode, |state| (state.dropped, state.reported) = (None, dropped));
+        self.forget_reports_if_intact(inode);
         Ok(())
     }
 
@@ -225,6 +231,7 @@ impl Volume {
         self.edit_sync_state(inode, |state| {
             *state = SyncState { unsynced: state.unsynced, ..SyncState::default() }
         });
+        self.forget_reports_if_intact(inode);
     }
 
     /// Moves the states that are only in memory into the tree, if the format level now allows that.

@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use catena_types::{ClientId, Moment};
+use catena_wire::meta::LeaseMode;
 
 use super::Volume;
 use super::sessions::LEASE_EXPIRES_AFTER;
@@ -70,6 +71,12 @@ impl Volume {
             });
             self.move_following(inode, predecessor, successor);
             self.move_execution(inode, predecessor, successor);
+            // The successor reports a loss before it unlocks, but other hosts could meanwhile read half of an update.
+            if matches!(old.mode, LeaseMode::Owned(_))
+                && self.tree.locks(inode).iter().any(|it| it.client != predecessor)
+            {
+                self.spoil_if_updating(inode, predecessor);
+            }
         }
         self.move_locks(predecessor, successor);
         // This leader does not know which unlinked files the predecessor had open.

@@ -8,7 +8,7 @@ use rustix::io::{Errno, Result};
 
 use super::{Adapter, is_warning_due, is_write_back};
 use crate::fuse::Request;
-use crate::fuse::abi::{LockIn, OpenIn, opcode::*};
+use crate::fuse::abi::{LockIn, OpenIn, READ_LOCKOWNER, TransferIn, opcode::*};
 use crate::kernel::nodes::{ROOT_NODE, is_stand_in};
 
 const HIDDEN_THREAD: u32 = 0;
@@ -53,11 +53,21 @@ fn needs_no_caller(request: &Request) -> Result<bool> {
     })
 }
 
+/// Whether a program asks for a change, a lock, or a page that it could store to.
+pub(super) fn may_lead_to_change(request: &Request) -> Result<bool> {
+    match request.header.opcode {
+        READ => Ok(request.arguments.clone().take::<TransferIn>()?.transfer_flags & READ_LOCKOWNER == 0),
+        SETLK | SETLKW => Ok(true),
+        _ => is_change(request),
+    }
+}
+
 fn is_change(request: &Request) -> Result<bool> {
     Ok(match request.header.opcode {
         OPEN => request.arguments.clone().take::<OpenIn>()?.flags & (libc::O_ACCMODE | libc::O_TRUNC) != 0,
         CREATE | MKNOD | MKDIR | SYMLINK | LINK | UNLINK | RMDIR | RENAME | RENAME2 => true,
-        SETATTR | SETXATTR | REMOVEXATTR => true,
+        SETATTR | SETXATTR | REMOVEXATTR | FALLOCATE | COPY_FILE_RANGE => true,
+        WRITE => !is_write_back(&request.arguments.clone().take()?),
         _ => false,
     })
 }

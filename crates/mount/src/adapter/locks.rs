@@ -15,7 +15,7 @@ const MAX_WAITERS: usize = MAX_THREADS / 2;
 /// How the kernel writes "to the end of the file, however long".
 const KERNEL_END: u64 = i64::MAX as u64;
 
-fn parse(request: LockIn) -> Result<Lock> {
+pub(super) fn parse(request: LockIn) -> Result<Lock> {
     let FileLock { start, end, kind, pid } = request.lock;
     let kind = match kind {
         libc::F_RDLCK => LockKind::Read,

@@ -12,6 +12,7 @@ mod immutable;
 mod inherited;
 mod joined_reads;
 mod joined_writes;
+mod lock_holders;
 mod locks;
 mod moves;
 mod names;
@@ -31,13 +32,14 @@ mod snapshots;
 mod truncate;
 mod write;
 mod write_backs;
+mod writes_in_flight;
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
-use catena_client::{Client, Handle, InodeId, Kind, ZeroCopyBuffer};
+use catena_client::{Caller, Client, Handle, InodeId, Kind, ZeroCopyBuffer};
 use catena_recovery::RecoveryTable;
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
@@ -49,12 +51,13 @@ use self::parents::LastDirectories;
 use self::recovery::Leftovers;
 use self::sizes::Sizes;
 use self::snapshots::Permits;
+use self::writes_in_flight::WritesInFlight;
 use crate::calls::Call;
 use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, GETATTR_FH, InHeader, Rename2In, TransferIn,
     WRITE_CACHE, WriteOut, opcode,
 };
-use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request, Retrievals};
+use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request, Retrievals, processes};
 use crate::kernel::access::Access;
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
@@ -96,6 +99,7 @@ pub struct Adapter {
     last_directories: LastDirectories,
     lease_waits: LeaseWaits,
     pub write_backs: WriteBacks,
+    pub writes_in_flight: WritesInFlight,
     kept_pages: KeptPages,
     own_files: OwnFiles,
     retrievals: Retrievals,
@@ -136,6 +140,7 @@ impl Adapter {
         let records = Records::open(table)?;
         let files = Arc::new(Files::restore(device.clone(), &records)?);
         let (notified, holding, evicting) = (files.clone(), files.clone(), files.clone());
+        client.inspect_with(lock_holders::ProcInspector::default());
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
         client.on_held_write_back(move |inode, held| holding.drop_pages_outside(inode, held));
         let baselines =
@@ -163,6 +168,7 @@ impl Adapter {
             last_directories: LastDirectories::default(),
             lease_waits: LeaseWaits::default(),
             write_backs: WriteBacks::default(),
+            writes_in_flight: WritesInFlight::default(),
             kept_pages: KeptPages::default(),
             own_files: OwnFiles::default(),
             retrievals: Retrievals::default(),
@@ -190,7 +196,8 @@ impl Adapter {
         if request.header.opcode == opcode::NOTIFY_REPLY {
             return self.retrievals.deliver(request).map(|()| None);
         }
-        if let Some(answer) = self.answer_for_own_file(&request) {
+        if let Some(answer) = self.answer_for_own_file(&request).or_else(|| processes::answer_probe(&request))
+        {
             return Ok(Some(Answer::Small(answer)));
         }
         if let Some(answer) = self.answer_own_call(request.header) {
@@ -199,6 +206,23 @@ impl Adapter {
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
         self.admit(node, &request)?;
+        if !admission::may_lead_to_change(&request)? {
+            return self.answer_admitted(node, request, zero_copy, call, memory, reply_early);
+        }
+        let caller = Caller { thread: request.header.pid, user: request.header.uid };
+        self.client
+            .change_as(caller, || self.answer_admitted(node, request, zero_copy, call, memory, reply_early))
+    }
+
+    fn answer_admitted(
+        &self,
+        node: u64,
+        mut request: Request,
+        zero_copy: Option<&ZeroCopyBuffer>,
+        call: &mut Call,
+        memory: &Memory,
+        reply_early: &dyn Fn(&[u8]),
+    ) -> Result<Option<Answer>> {
         self.check_xattr_change(&request)?;
         call.forcing = self.begin_forced_reply(node, &request);
         let (header, arguments) = (request.header, &mut request.arguments);
@@ -251,7 +275,10 @@ impl Adapter {
             }
             opcode::FSYNC => {
                 let handle = *call.synced.insert(Handle(arguments.take()?));
-                let outcome = self.client.fsync_as(handle, || self.may_write(node, header)).errno();
+                let outcome = self
+                    .client
+                    .fsync_as(handle, || !self.is_read_only && self.may_write(node, header))
+                    .errno();
                 self.sizes.deflate(node, None);
                 match outcome {
                     // An `msync` has written its stores back by now, and `EINTR` would say that nothing has changed.

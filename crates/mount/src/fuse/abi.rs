@@ -156,7 +156,7 @@ structures! {
     OpenOut = 16 { handle: u64, open_flags: u32, _backing: u32 }
     FlushIn = 24 { handle: u64, _unused: u64, lock_owner: u64 }
     TransferIn = 40 {
-        handle: u64, offset: u64, size: u32, transfer_flags: u32, _lock_owner: u64, flags: i32, _pad: u32,
+        handle: u64, offset: u64, size: u32, transfer_flags: u32, lock_owner: u64, flags: i32, _pad: u32,
     }
     WriteOut = 8 { size: u32, _pad: u32 }
     FallocateIn = 32 { handle: u64, offset: u64, length: u64, mode: i32, _pad: u32 }

@@ -199,6 +199,19 @@ impl CallerMemory {
         outcome
     }
 
+    /// The inodes on this device that the thread has mapped shared.
+    pub fn shared_mappings(
+        &self,
+        super::DeviceNumber(major, minor): super::DeviceNumber,
+    ) -> Option<Vec<u64>> {
+        let (device, mut inodes) = (format!("{major:02x}:{minor:02x}"), Vec::new());
+        self.any_mapping(|line| {
+            inodes.extend(mapping_in(line, &device).map(|(_, inode)| inode));
+            false
+        })?;
+        Some(inodes)
+    }
+
     /// The buffers of a call.
     pub fn segments(&self, source: Source) -> io::Result<Segments> {
         self.parts(source).map(|parts| Segments::new(self.thread, parts))

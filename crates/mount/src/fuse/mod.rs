@@ -15,6 +15,7 @@ mod mount_point;
 pub mod own_calls;
 pub mod own_mount;
 mod probe;
+pub mod processes;
 pub mod queue;
 mod read_ahead;
 pub mod reply_memory;

@@ -35,6 +35,11 @@ pub fn open_root() -> Result<OwnedFd> {
     mount.open_mount_point().map_or_else(|| mount.mount_privately(), Ok)
 }
 
+/// The device number of the mount that this process serves.
+pub fn number() -> Result<DeviceNumber> {
+    SERVED.get().map(|mount| mount.number).ok_or(Errno::NOTCONN)
+}
+
 impl OwnMount {
     /// Makes this the mount that [`open_root`] opens.
     ///

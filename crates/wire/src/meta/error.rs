@@ -207,6 +207,9 @@ pub enum Error {
         "this host and another both have unsynced stores to mappings of the file; call msync, and try again"
     )]
     StoresInTheWay,
+    /// Stores have been lost from a file that programs use as shared memory.
+    #[error("stores to a mapped file were lost; every process that has a lock on that file must close it")]
+    StoresLost,
 }
 
 impl Error {
@@ -247,6 +250,7 @@ impl Error {
             | Self::Withdrawn
             | Self::Unfinished
             | Self::DroppedWrites
+            | Self::StoresLost
             | Self::Damaged => libc::EIO,
         }
     }

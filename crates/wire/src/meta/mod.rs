@@ -835,6 +835,26 @@ pub enum Operation {
         /// The client has the file open for the purpose in the notice, or is opening it.
         is_open: bool,
     },
+    /// Says that the client has mapped a file on which it has locks. Needs `Feature::LockedMappings`.
+    ReportMapping {
+        /// The file that is mapped.
+        inode: InodeId,
+        /// The client has dropped stores to it.
+        has_lost_stores: bool,
+    },
+    /// Fails as a rename of the directory would if these files had dropped writes too. Since protocol version 10.
+    CheckLosses {
+        /// The directory that is about to be renamed.
+        directory: InodeId,
+        /// Files anywhere in the volume of which the client has dropped writes.
+        files: Vec<InodeId>,
+    },
+    /// Answered with [`Reply::Names`]: the paths of some files for which a rename of the directory has failed. Since protocol
+    /// version 10.
+    ListLosses {
+        /// The directory whose rename has failed.
+        directory: InodeId,
+    },
 }
 
 impl Operation {

@@ -196,6 +196,22 @@ impl Recorder {
         });
     }
 
+    /// Runs `start` on a thread that has no descriptor but the log's. To a mount, the actors that it spawns are another process, so a
+    /// lock that they lose stops no other workload.
+    pub fn with_own_descriptors(&self, start: impl FnOnce() + Send) {
+        let log = std::os::fd::AsRawFd::as_raw_fd(&self.log);
+        let start = || {
+            for (first, last) in [(log + 1, i32::MAX), (3, log - 1)].into_iter().filter(|it| it.0 <= it.1) {
+                // SAFETY: only this thread's copies are closed, and it has not used them.
+                let status =
+                    unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) };
+                assert_eq!(status, 0, "close_range fails: {}", std::io::Error::last_os_error());
+            }
+            start()
+        };
+        std::thread::scope(|scope| drop(scope.spawn(start)));
+    }
+
     /// For an actor that cannot go on once it is unsure what the file system holds.
     pub fn spawn_once(&self, act: impl FnOnce(&mut Random) -> Outcome + Send + 'static) {
         let mut random = self.random_for(self.stamp());

@@ -1,0 +1,305 @@
+//! Stops the processes whose lock has gone to another host. They may not know, and a lock on one file may guard any other.
+//!
+//! A lock's *holders* are the processes that have its descriptor. Until that descriptor has been closed:
+//!
+//! - No lock is granted through it.
+//! - The locked file is changed only under a new lock, by holders and by other processes alike.
+//! - If the lock was exclusive, its holders change no other file, and the stores to the files that they can map are dropped.
+//!
+//! While the session of an exclusive lock has run out, its holders' changes wait, whichever volume they are for.
+//!
+//! A call can wait through a whole partition, so it is checked after each wait for a lease or for meta. The thread that serves it
+//! knows its [`Caller`] for that, as it knows its [interrupt].
+
+use std::cell::{Cell, RefCell};
+use std::collections::{HashMap, HashSet};
+use std::rc::Rc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+
+use catena_types::{InodeId, Moment};
+use catena_wire::meta::VolumeId;
+use parking_lot::Mutex;
+
+use crate::client::Core;
+use crate::handle::locks::MAX_RELEASE_DELAY;
+use crate::handle::table::OpenFile;
+use crate::inode::{Guard, State};
+use crate::recovery::{Saved, SavedLostLock, warn_if_unsaved};
+use crate::{Client, Error, Handle, Result, interrupt};
+
+/// The thread that has asked for a change.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub thread: u32,
+    pub user: u32,
+}
+
+/// Looks at this host's processes. It may be slow, since it is asked only after a loss, or while a lock is in doubt. `None` means that it
+/// cannot tell.
+pub trait Inspector: Send + Sync {
+    /// The handles of the caller's descriptors for `inode`.
+    fn handles_of(&self, caller: Caller, inode: InodeId) -> Option<Vec<Handle>>;
+
+    /// The files that the caller has mapped, or has open for writing.
+    fn files_of(&self, caller: Caller) -> Option<HashSet<InodeId>>;
+
+    /// The files that the processes with this handle have mapped, or have open for writing.
+    fn files_of_holders(&self, inode: InodeId, handle: Handle) -> Option<HashSet<InodeId>>;
+}
+
+/// The open handles that have lost a lock.
+#[derive(Default)]
+pub(crate) struct LostLocks {
+    inspector: OnceLock<Box<dyn Inspector>>,
+    /// Locked after an inode's state, never before.
+    table: Mutex<HashMap<Handle, Arc<LostLock>>>,
+}
+
+struct LostLock {
+    file: Arc<OpenFile>,
+    was_exclusive: bool,
+    /// What its holders could map when that first mattered, which is before any of their page faults was answered.
+    mappable: OnceLock<HashSet<InodeId>>,
+    /// What they have opened for writing, or read pages of, since the loss.
+    opened: Mutex<HashSet<InodeId>>,
+    _saved: Option<Saved<SavedLostLock>>,
+}
+
+impl LostLocks {
+    pub fn contains(&self, handle: Handle) -> bool {
+        self.table.lock().contains_key(&handle)
+    }
+
+    fn insert(&self, file: Arc<OpenFile>, was_exclusive: bool, _saved: Option<Saved<SavedLostLock>>) {
+        let (mappable, opened) = Default::default();
+        self.table
+            .lock()
+            .insert(file.handle, Arc::new(LostLock { file, was_exclusive, mappable, opened, _saved }));
+    }
+
+    fn exclusive(&self) -> Vec<Arc<LostLock>> {
+        self.table.lock().values().filter(|lock| lock.was_exclusive).cloned().collect()
+    }
+}
+
+thread_local! {
+    static CHANGE: RefCell<Option<Rc<Change>>> = const { RefCell::new(None) };
+}
+
+/// The change that this thread is making.
+struct Change {
+    core: Arc<Core>,
+    caller: Caller,
+    /// The caller has passed the check for these.
+    passed: RefCell<Hazards>,
+    /// It changes a file whose lock was lost, and has a new lock on that file.
+    is_under_new_lock: Cell<bool>,
+}
+
+/// What makes it necessary to inspect a caller.
+#[derive(Default, PartialEq)]
+struct Hazards {
+    lost: Vec<Handle>,
+    expired: Vec<VolumeId>,
+}
+
+impl Change {
+    fn current() -> Option<Rc<Self>> {
+        CHANGE.with_borrow(Clone::clone)
+    }
+
+    /// Locks no inode.
+    fn new_hazards(&self) -> Option<Hazards> {
+        if !self.core.has_used_locks.load(SeqCst) || self.is_under_new_lock.get() {
+            return None;
+        }
+        // A session becomes valid only after its losses have been recorded, so it is read first.
+        let expired =
+            self.core.sessions.all().iter().filter(|it| !it.is_valid()).map(|it| it.volume).collect();
+        let lost = self.core.lost_locks.exclusive().iter().map(|lock| lock.file.handle).collect();
+        Some(Hazards { lost, expired }).filter(|hazards| *hazards != *self.passed.borrow())
+    }
+
+    fn check(&self) -> Result<()> {
+        while let Some(hazards) = self.new_hazards() {
+            if let Some(lock) = self.core.lost_locks.exclusive().iter().find(|lock| self.may_have(&lock.file))
+            {
+                return Err(Error::io(format!(
+                    "process {} has lost its lock on inode {}, and can change no file until it closes that descriptor",
+                    self.caller.thread, lock.file.inode.id
+                )));
+            }
+            for file in if hazards.expired.is_empty() { Vec::new() } else { self.core.handles.all() } {
+                let is_in_doubt = hazards.expired.contains(&file.inode.session.volume)
+                    && file.inode.state.lock().locks.is_exclusive_through(file.handle);
+                if is_in_doubt && self.may_have(&file) {
+                    file.inode.session.wait_until_valid()?;
+                }
+            }
+            self.passed.replace(hazards);
+        }
+        Ok(())
+    }
+
+    fn handles(&self, inode: InodeId) -> Option<Vec<Handle>> {
+        self.core.lost_locks.inspector.get()?.handles_of(self.caller, inode)
+    }
+
+    fn may_have(&self, file: &OpenFile) -> bool {
+        self.handles(file.inode.id).is_none_or(|handles| handles.contains(&file.handle))
+    }
+}
+
+/// Fails if this thread's caller has lost an exclusive lock. No inode may be locked.
+pub(crate) fn check_caller() -> Result<()> {
+    Change::current().map_or(Ok(()), |change| change.check())
+}
+
+/// Whether stores to the file may be those of this thread's caller. No inode may be locked.
+pub(crate) fn may_caller_map(inode: InodeId) -> bool {
+    let files =
+        Change::current().and_then(|change| change.core.lost_locks.inspector.get()?.files_of(change.caller));
+    files.is_none_or(|files| files.contains(&inode))
+}
+
+/// As [`check_caller`]. Returns whether it has had to unlock the state, after which the lease must be checked again.
+pub(crate) fn check_caller_unlocking(state: &mut Guard<'_>) -> Result<bool> {
+    let change = Change::current().filter(|change| change.new_hazards().is_some());
+    change.map_or(Ok(false), |change| Guard::unlocked(state, || change.check()).map(|()| true))
+}
+
+impl Client {
+    /// Only the first inspector is kept.
+    pub fn inspect_with(&self, inspector: impl Inspector + 'static) {
+        self.core.lost_locks.inspector.get_or_init(|| Box::new(inspector));
+    }
+
+    /// Runs `change`. The changes that it makes on this thread fail with `EIO` if `caller` has lost an exclusive lock.
+    pub fn change_as<T>(&self, caller: Caller, change: impl FnOnce() -> T) -> T {
+        let (passed, is_under_new_lock) = Default::default();
+        let outer = CHANGE.replace(Some(Rc::new(Change {
+            core: self.core.clone(),
+            caller,
+            passed,
+            is_under_new_lock,
+        })));
+        let outcome = change();
+        CHANGE.set(outer);
+        outcome
+    }
+}
+
+impl Core {
+    /// Meta has taken all of this client's locks on the inode.
+    pub fn record_lost_locks(&self, state: &mut State) {
+        let used =
+            HashSet::<Handle>::from_iter(state.locks.handles().filter(|&it| state.locks.is_used_by(it)));
+        for file in used.into_iter().flat_map(|handle| self.handles.get(handle)) {
+            let (was_exclusive, mut saved) = (state.locks.is_exclusive_through(file.handle), None);
+            warn_if_unsaved(Saved::set(
+                &mut saved,
+                &self.recovery,
+                SavedLostLock { handle: file.handle.0, was_exclusive },
+            ));
+            self.lost_locks.insert(file, was_exclusive, saved);
+        }
+        state.locks.clear_held();
+    }
+
+    pub fn restore_lost_lock(&self, saved: Saved<SavedLostLock>) {
+        if let Ok(file) = self.handles.get(Handle(saved.handle)) {
+            self.has_used_locks.store(true, SeqCst);
+            self.lost_locks.insert(file, saved.was_exclusive, Some(saved));
+        }
+    }
+
+    /// For a handle's last close. Its holders' stores are dropped first.
+    pub fn forget_lost_lock(self: &Arc<Self>, handle: Handle) {
+        if self.lost_locks.contains(handle) {
+            // This fails only if the client has stopped.
+            let _ = interrupt::shielded(|| self.publish_stores(Moment::ZERO));
+            self.lost_locks.table.lock().remove(&handle);
+        }
+    }
+
+    /// Waits for [`Self::forget_lost_lock`], which would drop the stores that are made under a new lock.
+    pub fn await_closes_of_lost_locks(&self) -> Result<()> {
+        while self.lost_locks.exclusive().iter().any(|lock| lock.file.is_closing()) {
+            interrupt::check()?;
+            std::thread::sleep(interrupt::POLL_INTERVAL / 10);
+        }
+        Ok(())
+    }
+
+    /// Call when a file is opened for writing, or a page is read through such a handle. No inode may be locked.
+    pub fn note_mappable(&self, inode: InodeId) {
+        let Some(change) = Change::current() else { return };
+        for lock in self.lost_locks.exclusive().iter().filter(|lock| change.may_have(&lock.file)) {
+            lock.opened.lock().insert(inode);
+        }
+    }
+
+    /// Whether a store to the file may be that of a process that has lost an exclusive lock. A write-back does not tell whose it is.
+    /// No inode may be locked.
+    pub fn bars_stores(&self, inode: InodeId) -> bool {
+        let inspect = |file: &OpenFile| {
+            let found = self
+                .lost_locks
+                .inspector
+                .get()
+                .and_then(|it| it.files_of_holders(file.inode.id, file.handle));
+            let writable = || self.handles.list().into_iter().filter(|(_, _, options)| options.write);
+            found.unwrap_or_else(|| writable().map(|(_, inode, _)| inode).collect())
+        };
+        let bars = |lock: &Arc<LostLock>| {
+            lock.mappable.get_or_init(|| inspect(&lock.file)).contains(&inode)
+                || lock.opened.lock().contains(&inode)
+        };
+        // Every lock's holders must be inspected, even if the first lock decides the answer.
+        self.lost_locks.exclusive().into_iter().filter(bars).count() > 0
+    }
+
+    /// Call before any change to a file's bytes or names. If this host has lost a lock on that file, the caller may be a child of the
+    /// holder that lacks its descriptor. So the change needs a new lock, on `handle` or on another of the caller's descriptors.
+    pub fn check_no_lost_lock(&self, state: &mut Guard<'_>, handle: Option<Handle>) -> Result<()> {
+        let inode = state.id;
+        if !self.has_lost_lock(state)
+            && !self.lost_locks.exclusive().iter().any(|it| it.file.inode.id == inode)
+        {
+            return Ok(());
+        }
+        let change = Change::current();
+        let has_lock = handle.is_some_and(|handle| state.locks.is_used_by(handle)) || {
+            let own = Guard::unlocked(state, || change.as_ref()?.handles(inode));
+            own.into_iter().flatten().any(|handle| state.locks.is_used_by(handle))
+        };
+        if has_lock {
+            change.inspect(|change| change.is_under_new_lock.set(true));
+            return Ok(());
+        }
+        // The holder may have closed the file already, which the kernel reports late.
+        let first_seen = Moment::now();
+        while self.has_lost_lock(state) && Moment::now() - first_seen <= MAX_RELEASE_DELAY {
+            Guard::unlocked(state, || std::thread::sleep(interrupt::POLL_INTERVAL));
+        }
+        if self.has_lost_lock(state) {
+            self.await_releases(state);
+        }
+        if self.has_lost_lock(state) {
+            return Err(Error::io(
+                "a lock on this file was lost; close its descriptor, or lock the file again",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Whether a holder that has lost its lock on the file has yet to close it.
+    pub fn has_lost_lock(&self, state: &State) -> bool {
+        // The previous release saves no more than that the handle has lost its file.
+        let has_lost_file = |handle| self.handles.get(handle).is_ok_and(|file| file.has_lost_file(state));
+        let has_lost_lock = |&handle: &Handle| state.locks.handles().any(|other| other == handle);
+        self.lost_locks.table.lock().keys().any(has_lost_lock)
+            || !state.locks.holds_any() && state.locks.handles().any(has_lost_file)
+    }
+}

@@ -1,0 +1,102 @@
+//! Makes programs that share memory through a file start afresh if a host fails in the middle of an update.
+//!
+//! Such a program, as SQLite in WAL mode, keeps a shared lock on one part of the file for as long as it has it mapped, and takes
+//! exclusive locks on other parts to update it. Whoever finds no lock on the file rebuilds it. An unlock makes the stores durable. If
+//! they are lost before that, the updater may still take its update for complete, and the others would undo it.
+//!
+//! The file is then *spoiled*: nobody gets an `fcntl` lock on it until all those locks have gone, and the first must be exclusive.
+
+use catena_types::{ClientId, Feature, InodeId};
+use catena_wire::meta::{Error, LockKind};
+
+use super::Volume;
+use crate::tree::{Change, HeldLock, MappingState};
+
+impl Volume {
+    pub(super) fn record_mapping(&mut self, inode: InodeId, client: ClientId, has_lost_stores: bool) {
+        if self.tree.has_locks(inode, client)
+            && self.tree.format_level.allows(Feature::LockedMappings)
+            && self.mapping_state(inode).is_none()
+        {
+            self.set_mapping_state(inode, Some(MappingState::Intact));
+        }
+        if has_lost_stores {
+            self.spoil_if_updating(inode, client);
+        }
+    }
+
+    /// For a client that may have lost stores to the file.
+    pub(super) fn spoil_if_updating(&mut self, inode: InodeId, client: ClientId) {
+        let has = |kind| self.fcntl_locks(inode).any(|held| held.client == client && held.lock.kind == kind);
+        if self.mapping_state(inode) == Some(MappingState::Intact)
+            && has(LockKind::Read)
+            && has(LockKind::Write)
+        {
+            tracing::warn!(%inode, %client, "{}", Error::StoresLost);
+            self.set_mapping_state(inode, Some(MappingState::Spoiled));
+        }
+    }
+
+    /// For a client that is losing locks. A lock on one file may guard the update of another.
+    pub(super) fn spoil_updates_of(&mut self, client: ClientId) {
+        for inode in Vec::from_iter(self.tree.locked_mappings.keys().copied()) {
+            self.spoil_if_updating(inode, client);
+        }
+    }
+
+    /// Call for each request for a lock, or test of one.
+    pub(super) fn check_not_spoiled(&mut self, inode: InodeId, wanted: HeldLock) -> Result<(), Error> {
+        if wanted.lock.flock || wanted.lock.kind == LockKind::Unlock {
+            return Ok(());
+        }
+        let is_exclusive = wanted.lock.kind == LockKind::Write;
+        if self.mapping_state(inode) == Some(MappingState::Spoiled) {
+            for client in Vec::from_iter(self.fcntl_locks(inode).map(|held| held.client)) {
+                self.take_locks_if_expired(inode, client);
+            }
+            // A shared lock may come from a program that saw the last users' locks, and so will not rebuild the file.
+            if !is_exclusive || self.fcntl_locks(inode).next().is_some() {
+                return Err(Error::StoresLost);
+            }
+        }
+        // With the database locked exclusively, SQLite's last connection reads its mapping without locks, and then deletes the log.
+        let is_used = |(&other, &state): (&InodeId, &MappingState)| {
+            state == MappingState::Spoiled && self.fcntl_locks(other).any(|held| held.same_holder(&wanted))
+        };
+        if is_exclusive && self.tree.locked_mappings.iter().any(is_used) {
+            Err(Error::StoresLost)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Call before an exclusive lock is granted. Its holder has the file to itself if there are no others.
+    pub(super) fn unspoil_if_unused(&mut self, inode: InodeId) {
+        if self.mapping_state(inode) == Some(MappingState::Spoiled)
+            && self.fcntl_locks(inode).next().is_none()
+        {
+            self.set_mapping_state(inode, None);
+        }
+    }
+
+    /// For a file whose last lock has gone.
+    pub(super) fn forget_intact_mapping(&mut self, inode: InodeId) {
+        if self.mapping_state(inode) == Some(MappingState::Intact) {
+            self.set_mapping_state(inode, None);
+        }
+    }
+
+    pub(super) fn set_mapping_state(&mut self, inode: InodeId, state: Option<MappingState>) {
+        if state != self.mapping_state(inode) {
+            self.change(Change::LockedMapping { inode, state });
+        }
+    }
+
+    fn mapping_state(&self, inode: InodeId) -> Option<MappingState> {
+        self.tree.locked_mappings.get(&inode).copied()
+    }
+
+    fn fcntl_locks(&self, inode: InodeId) -> impl Iterator<Item = &HeldLock> {
+        self.tree.locks(inode).iter().filter(|held| !held.lock.flock)
+    }
+}

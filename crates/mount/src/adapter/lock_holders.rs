@@ -1,0 +1,49 @@
+//! Tells the client which processes have the descriptor of a lock that has been lost.
+
+use std::collections::HashSet;
+
+use catena_client::{Caller, Handle, InodeId, Inspector};
+
+use crate::fuse::abi::InHeader;
+use crate::fuse::{Inspections, processes};
+
+/// Answers from `/proc`.
+#[derive(Default)]
+pub struct ProcInspector(Inspections);
+
+impl Inspector for ProcInspector {
+    fn handles_of(&self, Caller { thread, user }: Caller, inode: InodeId) -> Option<Vec<Handle>> {
+        let request = InHeader { pid: thread, uid: user, ..InHeader::default() };
+        let handles = self.0.run(request, move || processes::handles_of(thread, inode.0).ok())?;
+        Some(handles.into_iter().map(Handle).collect())
+    }
+
+    fn files_of(&self, Caller { thread, user }: Caller) -> Option<HashSet<InodeId>> {
+        let request = InHeader { pid: thread, uid: user, ..InHeader::default() };
+        let files = self.0.run(request, move || processes::mappable_files(thread).ok())?;
+        Some(files.into_iter().map(InodeId).collect())
+    }
+
+    fn files_of_holders(&self, inode: InodeId, handle: Handle) -> Option<HashSet<InodeId>> {
+        self.0.run_for(0, move || {
+            let mut files = HashSet::new();
+            for thread in processes::all().ok()? {
+                match processes::handles_of(thread, inode.0) {
+                    Ok(handles) if !handles.contains(&handle.0) => continue,
+                    // Most such processes never use the mount. One that does counts as a holder when it opens a file or reads a page.
+                    Err(_) if processes::is_hidden(thread) => continue,
+                    _ => {}
+                }
+                match processes::mappable_files(thread) {
+                    Ok(mappable) => files.extend(mappable.into_iter().map(InodeId)),
+                    Err(_) if processes::is_exiting(thread) => {}
+                    Err(error) => {
+                        tracing::warn!(thread, "cannot tell whether a process has lost a lock: {error}");
+                        return None;
+                    }
+                }
+            }
+            Some(files)
+        })
+    }
+}

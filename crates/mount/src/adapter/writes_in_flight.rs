@@ -1,0 +1,130 @@
+//! Keeps a close or an unlock behind the asynchronous writes that its process has submitted.
+//!
+//! An exit does not wait for an io_uring's requests, so their bytes could land over those of the process's successor. But it does
+//! wait for each `FLUSH`. That and a `WRITE` both carry a *lock owner*, which identifies the process's table of descriptors.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use catena_client::{Handle, InodeId};
+use parking_lot::{Condvar, Mutex};
+use rustix::io::Result;
+
+use super::{Adapter, is_write_back, locks};
+use crate::calls::Call;
+use crate::fuse::abi::{FlushIn, InHeader, LockIn, TransferIn, opcode};
+use crate::fuse::{Request, caller, processes};
+
+/// A killed process's writes are cancelled after this long. They then end once they can no longer land.
+const CANCEL_AFTER: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The programs' writes that have been received and have not ended, by the number of their request.
+#[derive(Default)]
+pub struct WritesInFlight {
+    writes: Mutex<HashMap<u64, Write>>,
+    ended: Condvar,
+}
+
+#[derive(Clone, Copy)]
+struct Write {
+    request: u64,
+    thread: u32,
+    handle: u64,
+    lock_owner: u64,
+}
+
+impl WritesInFlight {
+    pub fn receive(&self, request: &Request) {
+        let InHeader { opcode, unique, pid: thread, .. } = request.header;
+        if opcode == opcode::WRITE
+            && let Ok(write @ TransferIn { handle, lock_owner, .. }) = request.arguments.clone().take()
+            && !is_write_back(&write)
+        {
+            self.writes.lock().insert(unique, Write { request: unique, thread, handle, lock_owner });
+        }
+    }
+
+    pub fn end(&self, request: InHeader) {
+        if request.opcode == opcode::WRITE && self.writes.lock().remove(&request.unique).is_some() {
+            self.ended.notify_all();
+        }
+    }
+
+    /// Returns whether there were any. A write in which another thread is waiting is concurrent with the call of `thread`, and
+    /// is not awaited.
+    fn await_all(&self, thread: u32, call: &Call, is_meant: impl Fn(&Write) -> bool) -> bool {
+        let mut awaited = Vec::from_iter(self.writes.lock().values().copied());
+        awaited.retain(is_meant);
+        let is_concurrent = |write: &Write| {
+            write.thread != thread
+                && caller::waits_in_synchronous_request(write.thread)
+                && !caller::is_io_uring_worker(write.thread)
+        };
+        let began = Instant::now();
+        for write in &awaited {
+            while !is_concurrent(write) && !self.has_ended_soon(write) {
+                if call.interrupt.is_raised() && began.elapsed() > CANCEL_AFTER && caller::is_dying(thread) {
+                    awaited.iter().for_each(|write| call.cancel_other(write.request));
+                }
+            }
+        }
+        !awaited.is_empty()
+    }
+
+    fn has_ended_soon(&self, write: &Write) -> bool {
+        let goes_on = |writes: &mut HashMap<u64, Write>| writes.contains_key(&write.request);
+        !self.ended.wait_while_for(&mut self.writes.lock(), goes_on, POLL_INTERVAL).timed_out()
+    }
+}
+
+impl Adapter {
+    /// Call before serving any request. A close waits for its process's writes through that descriptor. An exit, or a call that gives
+    /// up a lock, waits for those to every file, since a lock on one file may guard another. No signal ends the wait.
+    ///
+    /// `await_receivers` must return once every request that the kernel has handed out has been received, and `await_queue` once
+    /// those that it has queued have been.
+    pub fn await_writes(
+        &self,
+        request: &Request,
+        call: &Call,
+        await_receivers: impl Fn(),
+        await_queue: impl Fn(InodeId),
+    ) -> Result<()> {
+        let InHeader { opcode, node, pid: thread, .. } = request.header;
+        let await_all = |is_meant: &dyn Fn(&Write) -> bool| {
+            // The kernel may have kept some back until those had made room among its background requests.
+            if self.writes_in_flight.await_all(thread, call, is_meant) {
+                await_queue(self.nodes.inode(node));
+                self.writes_in_flight.await_all(thread, call, is_meant);
+            }
+        };
+        match opcode {
+            opcode::FLUSH => {
+                let FlushIn { handle, lock_owner, .. } = request.arguments.clone().take()?;
+                let may_unlock = self.client.may_close_unlock(Handle(handle), lock_owner);
+                if may_unlock || self.client.is_writable(Handle(handle)) {
+                    await_receivers();
+                }
+                let is_exiting = std::cell::LazyCell::new(|| processes::is_exiting(thread));
+                await_all(&|it| {
+                    it.lock_owner == lock_owner && (it.handle == handle || may_unlock || *is_exiting)
+                });
+            }
+            opcode::SETLK | opcode::SETLKW => {
+                let lock: LockIn = request.arguments.clone().take()?;
+                if self.client.may_give_up(Handle(lock.handle), locks::parse(lock)?) {
+                    await_receivers();
+                    // The owner of an `flock` lock is an open file, and tells nothing of the process.
+                    await_all(&|it| {
+                        it.handle == lock.handle
+                            || it.lock_owner == lock.owner
+                            || processes::are_siblings(thread, it.thread)
+                    });
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,161 @@
+//! Looks in `/proc` at whole processes: which files of this mount they have open or mapped, and through which handles.
+//!
+//! `/proc` does not show a descriptor's handle. So a *probe* borrows the descriptor and tests for a lock through it, and the mount
+//! answers that request with the handle in it.
+
+use std::collections::HashSet;
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::MetadataExt;
+use std::sync::mpsc::sync_channel;
+
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use zerocopy::IntoBytes;
+
+use super::abi::{FileLock, opcode};
+use super::caller_memory::CallerMemory;
+use super::own_calls::{close_descriptors_except, this_thread};
+use super::{DeviceNumber, Request, own_mount};
+
+/// The threads that are probing.
+static PROBING: Mutex<Vec<u32>> = Mutex::new(Vec::new());
+
+/// Whether the thread has gone, or has given up its memory, which it does just before it closes its files.
+pub fn is_exiting(thread: u32) -> bool {
+    status_field(thread, "VmSize:").is_none()
+}
+
+/// Whether this process may not look at the thread's descriptors.
+pub fn is_hidden(thread: u32) -> bool {
+    descriptors_of(thread).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+}
+
+/// Whether two threads belong to one process.
+pub fn are_siblings(thread: u32, other: u32) -> bool {
+    std::fs::exists(format!("/proc/{thread}/task/{other}")).unwrap_or(true)
+}
+
+fn status_field(thread: u32, name: &str) -> Option<String> {
+    let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
+    String::from_utf8_lossy(&status).lines().find_map(|line| Some(line.strip_prefix(name)?.trim().into()))
+}
+
+/// One live thread of each process.
+pub fn all() -> io::Result<Vec<u32>> {
+    let threads = |process| numbers_in(&format!("/proc/{process}/task")).unwrap_or_default().into_iter();
+    let live = |process| threads(process).find(|&thread| !is_exiting(thread));
+    Ok(numbers_in("/proc")?.into_iter().filter_map(live).collect())
+}
+
+fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {
+    let entries = std::fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
+    Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
+}
+
+/// The handles of the thread's descriptors for `inode`. Call it only in an [inspection](super::Inspections).
+pub fn handles_of(thread: u32, inode: u64) -> io::Result<Vec<u64>> {
+    let mut descriptors = descriptors_of(thread)?;
+    descriptors.retain(|&(_, other)| other == inode);
+    let handles = if descriptors.is_empty() { Vec::new() } else { probe(thread, descriptors)? };
+    // An exiting thread shows no descriptors, whichever it had when it made its request.
+    if is_exiting(thread) { Err(ErrorKind::NotFound.into()) } else { Ok(handles) }
+}
+
+/// The inodes that the thread has mapped shared, or could map for writing. Call it only in an inspection.
+pub fn mappable_files(thread: u32) -> io::Result<HashSet<u64>> {
+    let is_writable = |(descriptor, _): &(u32, u64)| {
+        let link = std::fs::symlink_metadata(format!("/proc/{thread}/fd/{descriptor}"));
+        link.is_ok_and(|link| link.mode() & libc::S_IWUSR != 0)
+    };
+    // A file that is mapped and closed meanwhile shows in one of the two, in this order.
+    let mut files =
+        HashSet::from_iter(descriptors_of(thread)?.into_iter().filter(is_writable).map(|it| it.1));
+    files.extend(CallerMemory::new(thread).shared_mappings(own_mount::number()?).ok_or(ErrorKind::NotFound)?);
+    Ok(files)
+}
+
+/// Each of the thread's descriptors on this mount, with its inode.
+fn descriptors_of(thread: u32) -> io::Result<Vec<(u32, u64)>> {
+    let mut found = Vec::new();
+    for descriptor in numbers_in(&format!("/proc/{thread}/fd"))? {
+        found.extend(inode_at(&format!("/proc/{thread}/fd/{descriptor}"))?.map(|inode| (descriptor, inode)));
+    }
+    Ok(found)
+}
+
+/// `None` for a descriptor that has been closed, or is on another file system. Sends no request.
+fn inode_at(link: &str) -> io::Result<Option<u64>> {
+    let ours = own_mount::number()?;
+    match statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()) {
+        Ok(file) => {
+            Ok((DeviceNumber(file.stx_dev_major, file.stx_dev_minor) == ours).then_some(file.stx_ino))
+        }
+        Err(errno @ (Errno::ACCESS | Errno::PERM | Errno::NOMEM)) => Err(errno.into()),
+        Err(_) => Ok(None),
+    }
+}
+
+fn probe(thread: u32, descriptors: Vec<(u32, u64)>) -> io::Result<Vec<u64>> {
+    let (finish, finished) = sync_channel(1);
+    let work = move || {
+        PROBING.lock().push(this_thread());
+        let mut borrowed = Vec::new();
+        let _ = finish.send(borrow(thread, &descriptors, &mut borrowed));
+        // A close can wait for the very request that is being checked, so it comes after the answer.
+        drop(borrowed);
+        PROBING.lock().retain(|&other| other != this_thread());
+    };
+    std::thread::Builder::new().name("probe".into()).spawn(work)?;
+    finished.recv().map_err(io::Error::other)?
+}
+
+/// Copies the descriptors into a table of this thread's own, and returns their handles.
+fn borrow(thread: u32, descriptors: &[(u32, u64)], borrowed: &mut Vec<OwnedFd>) -> io::Result<Vec<u64>> {
+    close_descriptors_except(None)?;
+    let (process, mut handles) = (open_pidfd(thread)?, Vec::new());
+    for &(descriptor, inode) in descriptors {
+        let copy = match pidfd_getfd(&process, descriptor as RawFd, PidfdGetfdFlags::empty()) {
+            Err(Errno::BADF) => continue,
+            copy => copy?,
+        };
+        let number = copy.as_raw_fd();
+        borrowed.push(copy);
+        // The process may have reused the number.
+        if inode_at(&format!("/proc/thread-self/fd/{number}"))? == Some(inode) {
+            handles.extend(handle_of(number)?);
+        }
+    }
+    Ok(handles)
+}
+
+/// Before Linux 6.9 only a process's first thread has one. The others normally share its descriptors.
+fn open_pidfd(thread: u32) -> io::Result<OwnedFd> {
+    const PIDFD_THREAD: PidfdFlags = PidfdFlags::from_bits_retain(libc::O_EXCL as u32);
+    let open = |id: Option<i32>, flags| pidfd_open(id.and_then(Pid::from_raw).ok_or(Errno::SRCH)?, flags);
+    let process = || status_field(thread, "Tgid:")?.parse().ok();
+    Ok(open(Some(thread as i32), PIDFD_THREAD).or_else(|_| open(process(), PidfdFlags::empty()))?)
+}
+
+/// An `O_PATH` descriptor has none.
+fn handle_of(descriptor: RawFd) -> io::Result<Option<u64>> {
+    let mut lock = libc::flock { l_type: libc::F_RDLCK as _, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    // SAFETY: the command takes a `flock`, which outlives the call.
+    match unsafe { libc::fcntl(descriptor, libc::F_GETLK, &mut lock) } {
+        0 => Ok(Some(lock.l_start as u64)),
+        _ if io::Error::last_os_error().raw_os_error() == Some(libc::EBADF) => Ok(None),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// `None` unless the request comes from a probe.
+pub fn answer_probe(Request { header, arguments }: &Request) -> Option<Vec<u8>> {
+    if !matches!(header.opcode, opcode::GETLK | opcode::FLUSH) || !PROBING.lock().contains(&header.pid) {
+        return None;
+    }
+    let handle = arguments.clone().take().ok()?;
+    let lock = FileLock { start: handle, end: handle, kind: libc::F_RDLCK, pid: 0 };
+    Some(if header.opcode == opcode::GETLK { lock.as_bytes().to_vec() } else { Vec::new() })
+}

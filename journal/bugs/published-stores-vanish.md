@@ -1,0 +1,15 @@
+# Stores that an unlock had published vanished with no error
+
+**Status:** fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
+
+**How it showed.** A host committed rows to SQLite in WAL mode, and died or was cut off. The next commit, on another host or the same one, overwrote them. LMDB lost keys in the same way.
+
+**Found by.** Tests of real programs beside faults, on a lab.
+
+**Cause.** An owner's unlock left its stores in the kernel. These programs never sync their shared memory, and its next user got the old bytes.
+
+**Fix.** [An unlock makes stores durable, and shared memory that loses stores gives errors](../lost-locks.md#stores) until its users have closed it.
+
+**Cost.** An unlock after a store costs a write to the chain and a commit, which was not measured. A healthy host's connections fail if another host dies inside a write transaction. Across hosts the errors need format level 6.
+
+**Test.** All tests in `testing/regressions/test_published_stores.py`.

@@ -1,0 +1,32 @@
+# Lost locks and published stores
+
+**Summary.** A host that returned from a partition could undo the work of its lock's next holder, and a dead host took with it the stores that its unlocks had published. SQLite lost committed rows in both journal modes.
+A lost exclusive lock therefore stops the processes that have its descriptor, and an unlock makes stores durable. Shared memory that loses stores gives errors until its users have left.
+Only the chosen design was built. The others were rejected by reasoning, and no cost has been measured.
+
+## Who holds a lock
+
+| Option | Why not |
+|---|---|
+| The whole host | One forgotten descriptor would stop every job on it. |
+| The process that took the lock | In a shell's `flock 9`, that process exits at once. |
+| Any process with the file open | That includes the next holder, if it is on the same host. |
+| The opener and its descendants | Parents die, and children close what they inherit. |
+
+The mount asks instead which descriptors the caller has. `/proc` shows their inodes but not their FUSE handles, so the mount borrows each with `pidfd_getfd`, and sends itself a lock test through it.
+A caller that cannot be inspected counts as a holder. Nothing is inspected unless an exclusive lock has been lost, or its session has run out.
+
+The check is in the client, after each wait for a lease and before each attempt at meta, because a call can wait through the whole partition.
+
+A write-back names no process. So the stores to every file that a holder has mapped or open for writing are dropped. The first version took any process that it could not inspect for a holder of all files.
+On a host with one such process, that dropped everybody's stores. Such a process counts only for the files that it opens or faults on.
+
+## Stores
+
+Making stores durable at an unlock looked sufficient, and is not. SQLite syncs its log, stores the index, unlocks, and ignores the unlock's result. If the partition falls in that unlock, the commit succeeds and the next writer overwrites it.
+Waiting for all stores also let one stalled `msync` block every unlock on the host, so an unlock waits only for the files with a write-back since its lock was taken.
+LMDB's commits make no unlock at all. Errors alone are not sufficient either, since a counter under a lock file has no user left to get them. So there are three rules:
+
+- An unlock makes stores durable, or gives `EIO`.
+- A host refuses a file's locks and page reads while a descriptor that has lost stores to it keeps a lock on a part of it.
+- Meta refuses a mapped file's locks if a host fails with both a shared and an exclusive lock on it, until all its users have left. It refuses those users exclusive locks on other files too, or SQLite's last connection would delete the log.

@@ -1,0 +1,119 @@
+"""Stores that other processes rely on outlive their host, or those processes get an error."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import sqlite3
+from multiprocessing import Event
+
+import pytest
+from harness import PAGE, Lab, Mapping, attempt, eventually, expect, in_process, read_file, write_file
+from test_lost_locks import is_eio, partition
+from test_mapped_stores import opened
+
+# As in SQLite's `-shm` file: every user shares the first of these bytes, and an update needs the second.
+USERS, UPDATER = 128, 120
+
+
+def lock_byte(file: int, kind: int, byte: int) -> None:
+    fcntl.lockf(file, kind, 1, byte)
+
+
+@pytest.mark.parametrize("locked", ["data", "lock"])
+def test_a_store_that_an_unlock_has_published_outlives_its_host(lab: Lab, locked: str) -> None:
+    lab.up()
+    write_file(lab.path(0, "data"), b"old")
+    mapping, guard = Mapping(opened(lab.path(0, "data")), 3), opened(lab.path(0, locked))
+    lock_byte(guard, fcntl.LOCK_EX, UPDATER)
+    mapping.store(0, b"new")
+    lock_byte(guard, fcntl.LOCK_UN, UPDATER)
+    lab.kill("mount-0")
+    found = read_file(lab.path(1, "data"))
+    expect(found == b"new", f"another host reads {found!r}")
+
+
+def test_sqlite_in_wal_mode_keeps_a_dead_hosts_commits(lab: Lab) -> None:
+    lab.up()
+    has_committed, may_go_on = [Event(), Event()], Event()
+
+    def commit(host: int) -> list[object]:
+        database = sqlite3.connect(lab.path(host, "db"), isolation_level=None, timeout=60)
+        database.execute("pragma journal_mode = wal")
+        database.execute("create table if not exists rows (host)")
+        database.execute("insert into rows values (?)", [host])
+        has_committed[host].set()
+        may_go_on.wait() if host else signal.pause()
+        database.execute("insert into rows values (2)")
+        return database.execute("select * from rows").fetchall()
+
+    survivor = in_process(commit, 1)
+    assert has_committed[1].wait(60)
+    in_process(commit, 0)
+    assert has_committed[0].wait(60)
+    lab.kill("mount-0")
+    may_go_on.set()
+    found = survivor.result()
+    expect(found == [(1,), (0,), (2,)], f"the table has {found}")
+
+
+def test_shared_memory_whose_updater_has_died_gives_errors_until_its_users_have_left(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(0, "shm"), bytes(PAGE))
+    ours, theirs = map(opened, lab.paths("shm"))
+    database, mapping = opened(lab.path(1, "db")), Mapping(ours, PAGE)
+    for file in ours, theirs:
+        lock_byte(file, fcntl.LOCK_SH, USERS)
+    mapping.load(0, 1)
+    lock_byte(ours, fcntl.LOCK_EX, UPDATER)
+    mapping.store(0, b"half")
+    lab.kill("mount-0")
+    expect(is_eio(attempt(lock_byte, theirs, fcntl.LOCK_EX, UPDATER)), "the next updater gets no error")
+    lab.kill("meta-0")
+    lab.do("start", "meta-0")
+    expect(is_eio(attempt(lock_byte, database, fcntl.LOCK_EX, 0)), "a user can lock the others out")
+    os.close(theirs)
+    theirs = opened(lab.path(1, "shm"))
+    expect(is_eio(attempt(lock_byte, theirs, fcntl.LOCK_SH, USERS)), "a user joins without rebuilding it")
+    for kind in fcntl.LOCK_EX, fcntl.LOCK_SH:
+        lock_byte(theirs, kind, USERS)
+
+
+def test_a_new_process_cannot_join_shared_memory_whose_stores_were_dropped(lab: Lab) -> None:
+    """As in LMDB, whose users keep a shared lock, and take no other."""
+    lab.up()
+    here, there = lab.paths("shm")
+    write_file(here, bytes(PAGE))
+
+    def join() -> bytes:
+        lock_byte(file := opened(here), fcntl.LOCK_SH, USERS)
+        return Mapping(file, PAGE).try_load(0, 3)
+
+    lock_byte(old := opened(here), fcntl.LOCK_SH, USERS)
+    (mapping := Mapping(old, PAGE)).store(0, b"new")
+    with partition(lab):
+        os.stat(there)
+    assert is_eio(attempt(mapping.sync))
+    joined, loaded = in_process(join).outcome(), attempt(Mapping(opened(here), PAGE).try_load, 0, 3)
+    expect(is_eio(joined) and isinstance(loaded, OSError), f"a lock gives {joined!r}, and a load {loaded!r}")
+    mapping.unmap()
+    with contextlib.suppress(OSError):
+        os.close(old)
+    expect(
+        eventually(lambda: attempt(join) == bytes(3)), "the file stays unusable after its last user has left"
+    )
+
+
+def test_an_unlock_reports_that_it_could_not_publish_the_stores(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(0, "data"), b"old")
+    mapping, guard = Mapping(opened(lab.path(0, "data")), 3), opened(lab.path(0, "lock"))
+    fcntl.flock(guard, fcntl.LOCK_EX)
+    mapping.store(0, b"new")
+    with partition(lab):
+        assert read_file(lab.path(1, "data")) == b"old"
+    expect(is_eio(attempt(fcntl.flock, guard, fcntl.LOCK_UN)), "the unlock succeeds")
+    fcntl.flock(theirs := opened(lab.path(1, "lock")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    os.close(theirs)
+    for kind in fcntl.LOCK_EX, fcntl.LOCK_UN:
+        fcntl.flock(guard, kind)

@@ -1,0 +1,140 @@
+"""What becomes of the files of a host that has died or is cut off."""
+
+import os
+import time
+
+import pytest
+from harness import (
+    MIB,
+    Lab,
+    Mapping,
+    attempt,
+    eventually,
+    expect,
+    known_issue,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
+from test_lost_locks import is_eio, partition
+from test_mapped_stores import opened
+
+
+@pytest.mark.parametrize("restarts_meta", [False, True])
+def test_a_file_that_a_cut_off_host_has_open_outlasts_its_replacement(lab: Lab, restarts_meta: bool) -> None:
+    lab.up()
+    (here, there), data = lab.paths("shard"), os.urandom(MIB)
+    write_file(there, data)
+    reader = os.open(here, os.O_RDONLY)
+    with partition(lab):
+        wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+        if restarts_meta:
+            os.mkdir(lab.path(1, "the expiry is durable"))
+            lab.kill("meta-0")
+            lab.do("start", "meta-0")
+        write_file(lab.path(1, "new"), b"new")
+        os.rename(lab.path(1, "new"), there)
+        time.sleep(3)  # Meta deletes an unused file after a second.
+    found = attempt(os.pread, reader, MIB, 0)
+    expect(found == data, f"the open file gives {summary(found)}")
+
+
+def test_syncfs_works_after_an_unsynced_file_was_removed_during_a_partition(lab: Lab) -> None:
+    lab.up()
+    os.write(writer := opened(lab.path(0, "draft")), b"unsynced")
+    with partition(lab):
+        os.unlink(lab.path(1, "draft"))
+    attempt(os.close, writer)
+    expect(eventually(lambda: lab.run("sync", "-f", lab.path(0), check=False).status == 0, 15), "it fails")
+
+
+def test_a_dead_hosts_deleted_file_makes_room_when_room_is_needed(lab: Lab) -> None:
+    lab.up()
+    lab.admin("quota", "--bytes", "24M")
+    write_file(lab.path(0, "old"), bytes(16 * MIB))
+    lab.kill("mount-0")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+    os.unlink(lab.path(1, "old"))
+    outcome = attempt(write_file, lab.path(1, "new"), bytes(16 * MIB))
+    expect(outcome is None, f"a write to the empty volume gives {outcome}")
+
+
+@known_issue("open-file-is-deleted-under-a-silent-host")
+def test_a_cut_off_hosts_open_file_outlasts_a_full_quota(lab: Lab) -> None:
+    lab.up()
+    lab.admin("quota", "--bytes", "24M")
+    write_file(lab.path(1, "old"), b"o" * 16 * MIB)
+    reader = os.open(lab.path(0, "old"), os.O_RDONLY)
+    with partition(lab):
+        os.unlink(lab.path(1, "old"))
+        attempt(write_file, lab.path(1, "new"), bytes(16 * MIB))
+    found = attempt(os.pread, reader, 1, 0)
+    expect(found == b"o", f"the open file gives {found!r}")
+
+
+@pytest.mark.parametrize("loss", ["silent writer", "dropped writes", "dropped stores"])
+def test_a_directorys_rename_reports_a_loss_below_it_once(lab: Lab, loss: str) -> None:
+    lab.up()
+    here, there = lab.paths("draft/rank-0/shard")
+    here.parent.mkdir(parents=True)
+    lab.path(0, "other").mkdir()
+    write_file(here, b"synced")
+    host = 1
+    if loss == "dropped stores":
+        Mapping(opened(here), 6).store(0, b"stored")
+        with partition(lab):
+            write_file(there, b"theirs", 0)
+        wait_until(lambda: "unsynced writes are lost" in lab.log("mount-0"), "the stores are dropped")
+        host = 0
+    else:
+        os.pwrite(opened(here), b"unsynced", 6)
+        lab.kill("mount-0")
+    if loss == "dropped writes":
+        assert read_file(there) == b"synced"
+    draft, final = lab.path(host, "draft"), lab.path(host, "final")
+    os.rename(lab.path(host, "other"), lab.path(host, "unaffected"))
+    expect(is_eio(attempt(os.rename, draft, final)), "the directory is published")
+    expect("/draft/rank-0/shard" in lab.log(f"mount-{host}"), "the log does not name the file")
+    expect(attempt(os.rename, draft, final) is None, "a repeat fails")
+    expect(is_eio(attempt(os.fsync, opened(final / "rank-0/shard"))), "the file has lost its error")
+
+
+def test_a_directorys_rename_takes_no_lease_from_a_writer_below_it(lab: Lab) -> None:
+    lab.up()
+    lab.path(0, "first").mkdir()
+    os.write(writer := opened(lab.path(0, "first/log")), b"one ")
+    os.rename(lab.path(1, "first"), lab.path(1, "second"))
+    os.fsync(writer)
+    os.write(writer, b"two")
+    with partition(lab):
+        outcomes = [attempt(os.rename, lab.path(1, "second"), lab.path(1, "third")) for _ in range(2)]
+    expect(is_eio(outcomes[0]) and outcomes[1] is None, f"a rename and its repeat give {outcomes}")
+    os.fsync(writer)
+    assert read_file(lab.path(1, "third/log")) == b"one two"
+
+
+def test_a_sync_through_a_read_only_mount_clears_no_error(lab: Lab) -> None:
+    lab.up()
+    lab.mount(viewer := lab.scratch / "viewer", "--read-only")
+    os.write(opened(lab.path(0, "draft")), b"unsynced")
+    lab.kill("mount-0")
+    assert is_eio(attempt(os.fsync, os.open(viewer / "draft", os.O_RDONLY)))
+    outcome = attempt(os.rename, lab.path(1, "draft"), lab.path(1, "final"))
+    expect(is_eio(outcome), f"the rename gives {outcome}")
+
+
+def test_a_shared_log_can_be_read_after_one_of_its_writers_has_died(lab: Lab) -> None:
+    lab.up(mounts=3)
+    dying, reading, other = lab.paths("log")
+    write_file(dying, bytes(4000))
+    read_file(reading)
+    os.truncate(dying, 0)
+    writers = [os.open(path, os.O_WRONLY | os.O_APPEND) for path in (dying, other)]
+    for writer in [*writers, writers[0]]:
+        os.write(writer, b"line\n")
+    os.close(writers[1])
+    lab.kill("mount-0")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+    found = [attempt(os.path.getsize, reading), attempt(read_file, reading)]
+    expect(found == [15, b"line\n" * 3], f"a stat and a read give {found}")
