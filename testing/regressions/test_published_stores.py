@@ -72,11 +72,46 @@ def test_shared_memory_whose_updater_has_died_gives_errors_until_its_users_have_
     lab.kill("meta-0")
     lab.do("start", "meta-0")
     expect(is_eio(attempt(lock_byte, database, fcntl.LOCK_EX, 0)), "a user can lock the others out")
+    late = opened(lab.path(1, "shm"))
+    assert is_eio(attempt(lock_byte, late, fcntl.LOCK_EX | fcntl.LOCK_NB, USERS))
     os.close(theirs)
-    theirs = opened(lab.path(1, "shm"))
-    expect(is_eio(attempt(lock_byte, theirs, fcntl.LOCK_SH, USERS)), "a user joins without rebuilding it")
+    expect(is_eio(attempt(lock_byte, late, fcntl.LOCK_SH, USERS)), "a user joins without rebuilding it")
     for kind in fcntl.LOCK_EX, fcntl.LOCK_SH:
-        lock_byte(theirs, kind, USERS)
+        lock_byte(late, kind, USERS)
+
+
+def test_a_program_that_begins_with_a_shared_lock_can_use_a_dead_updaters_file(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(0, "file"), bytes(PAGE))
+    lock_byte(ours := opened(lab.path(0, "file")), fcntl.LOCK_SH, USERS)
+    (mapping := Mapping(ours, PAGE)).load(0, 1)
+    lock_byte(ours, fcntl.LOCK_EX, UPDATER)
+    mapping.load(0, 1)
+    lab.kill("mount-0")
+    outcome = attempt(lock_byte, opened(lab.path(1, "file")), fcntl.LOCK_SH, UPDATER)
+    expect(outcome is None, f"the lock gives {outcome}")
+
+
+def test_a_mapped_sqlite_database_can_be_used_after_its_writer_has_died(lab: Lab) -> None:
+    def connect(host: int) -> sqlite3.Connection:
+        database = sqlite3.connect(lab.path(host, "db"), isolation_level=None, timeout=60)
+        database.execute("pragma mmap_size = 1000000")
+        return database
+
+    def begin_update() -> None:
+        (database := connect(0)).execute("select * from rows").fetchall()
+        database.execute("begin immediate")
+        has_begun.set()
+        signal.pause()
+
+    lab.up()
+    has_begun = Event()
+    in_process(lambda: connect(1).executescript("create table rows as select 1").close()).result()
+    in_process(begin_update)
+    assert has_begun.wait(60)
+    lab.kill("mount-0")
+    (survivor := connect(1)).execute("insert into rows values (2)")
+    assert survivor.execute("select * from rows").fetchall() == [(1,), (2,)]
 
 
 def test_a_new_process_cannot_join_shared_memory_whose_stores_were_dropped(lab: Lab) -> None:

@@ -49,13 +49,17 @@ def test_syncfs_works_after_an_unsynced_file_was_removed_during_a_partition(lab:
     expect(eventually(lambda: lab.run("sync", "-f", lab.path(0), check=False).status == 0, 15), "it fails")
 
 
-def test_a_dead_hosts_deleted_file_makes_room_when_room_is_needed(lab: Lab) -> None:
+@pytest.mark.parametrize("restarts_meta", [False, True])
+def test_a_dead_hosts_deleted_file_makes_room_when_room_is_needed(lab: Lab, restarts_meta: bool) -> None:
     lab.up()
     lab.admin("quota", "--bytes", "24M")
     write_file(lab.path(0, "old"), bytes(16 * MIB))
     lab.kill("mount-0")
     wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
     os.unlink(lab.path(1, "old"))
+    if restarts_meta:
+        lab.kill("meta-0")
+        lab.do("start", "meta-0")
     outcome = attempt(write_file, lab.path(1, "new"), bytes(16 * MIB))
     expect(outcome is None, f"a write to the empty volume gives {outcome}")
 

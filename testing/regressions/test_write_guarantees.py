@@ -615,8 +615,12 @@ def change_unheard(lab, old, change, hold_reply, release_reply):
 
 
 def remove_for_good(lab, remove):
+    """Meta keeps a file that a silent host may have open, until a call lacks room."""
     free_inodes = os.statvfs(lab.path(1)).f_ffree
     remove()
+    lab.admin("quota", "--files", "1")
+    assert isinstance(attempt(os.mkdir, lab.path(1, "no room")), OSError)
+    lab.admin("quota", "--files", "none")
     wait_until(lambda: os.statvfs(lab.path(1)).f_ffree > free_inodes, "the inode has gone")
 
 

@@ -23,6 +23,7 @@ enum Reason {
     Meta(meta::Error),
     Chain(Box<catena_chunk_client::Error>),
     Text(Cow<'static, str>),
+    Unsupported(String),
 }
 
 impl Error {
@@ -32,6 +33,15 @@ impl Error {
 
     pub(crate) fn io(reason: impl Into<Cow<'static, str>>) -> Self {
         Self::new(Errno::IO, reason)
+    }
+
+    /// The server is of the previous release, and does not know the request.
+    pub(crate) fn unsupported(reason: String) -> Self {
+        Self { errno: Errno::IO, reason: Reason::Unsupported(reason) }
+    }
+
+    pub(crate) fn is_unsupported(&self) -> bool {
+        matches!(self.reason, Reason::Unsupported(_))
     }
 
     pub(crate) fn timed_out(reason: String) -> Self {
@@ -133,6 +143,7 @@ impl fmt::Display for Error {
             Reason::Meta(refusal) => refusal.fmt(formatter),
             Reason::Chain(error) => error.fmt(formatter),
             Reason::Text(text) => formatter.write_str(text),
+            Reason::Unsupported(text) => formatter.write_str(text),
         }
     }
 }
@@ -142,7 +153,9 @@ impl std::error::Error for Error {}
 impl From<Error> for io::Error {
     fn from(error: Error) -> Self {
         match error.reason {
-            Reason::Text(_) | Reason::Chain(_) => Self::new(error.errno.kind(), error),
+            Reason::Text(_) | Reason::Unsupported(_) | Reason::Chain(_) => {
+                Self::new(error.errno.kind(), error)
+            }
             Reason::Plain | Reason::Meta(_) => error.errno.into(),
         }
     }

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{self, LockKind, Operation, Reply, Serial};
+use catena_wire::meta::{self, LockKind, MappingReport, Operation, Reply, Serial};
 
 use crate::client::Core;
 use crate::handle::locks::{Holder, Lock, LockFamily, Ranges, Wanted};
@@ -49,6 +49,7 @@ impl Client {
         }
         let mut was_granted = false;
         self.ask_for_lock(is_sole_thread, &file, lock, wait, &mut was_granted).inspect_err(|_| {
+            record_refusal(&file, &lock);
             if was_granted {
                 PendingUnlocks::of_failed_request(&file.inode, &lock).finish(core, &file.inode);
             }
@@ -90,6 +91,7 @@ impl Client {
         let (inode, handle) = (&file.inode, file.handle);
         let check = || self.core.check_may_lock(file, &lock);
         let (mut _turn, mut detect_deadlock) = (None, false);
+        let mut is_plain_user = lock.kind == LockKind::Read && !file.may_have_met_users.load(SeqCst);
         let held_through = LazyCell::new(|| self.core.handles_of_owner(&lock));
         let is_sole_thread = LazyCell::new(is_sole_thread);
         loop {
@@ -116,6 +118,10 @@ impl Client {
                         _turn = Turn::wait(inode, &lock)?;
                     }
                 }
+                Err(error) if error.is(meta::Error::StoresLost) && std::mem::take(&mut is_plain_user) => {
+                    check()?;
+                    self.core.report_mapping(inode, MappingReport::PlainUser)?;
+                }
                 Err(error) => return Err(error.for_open_file()),
                 Ok(_) if lock.kind == LockKind::Unlock => return Ok(()),
                 Ok(_) => {
@@ -126,6 +132,7 @@ impl Client {
                     let mut state = inode.state.lock();
                     if inode.session.floor() == floor && state.locks.closes(&lock) == closes {
                         state.locks.granted(handle, &lock);
+                        file.may_have_met_users.store(false, SeqCst);
                         state.try_save_holder((lock.family, lock.owner))?;
                         let must_own = state.locks.has_locked_a_part()
                             && (state.owner.is_none() || state.pages.are_staying);
@@ -142,8 +149,12 @@ impl Client {
 
     /// Returns a lock that conflicts with `lock`, if there is any.
     pub fn test_lock(&self, handle: Handle, lock: Lock) -> Result<Option<Lock>> {
-        let inode = &self.core.handles.get(handle)?.inode;
-        match inode.session.call(Operation::TestLock { inode: inode.id, lock: lock.into() })? {
+        let file = self.core.handles.get(handle)?;
+        let reply = file.inode.session.call(Operation::TestLock { inode: file.inode.id, lock: lock.into() });
+        if !matches!(reply, Ok(Reply::Conflict(None))) {
+            record_refusal(&file, &lock);
+        }
+        match reply? {
             Reply::Conflict(conflict) => Ok(conflict.map(Lock::from)),
             _ => Err(Error::unexpected_reply()),
         }
@@ -210,6 +221,13 @@ impl Core {
         let mut seen = HashSet::new();
         let files = self.handles.all().into_iter().filter(|file| seen.insert(file.inode.id));
         files.flat_map(|file| Vec::from_iter(file.inode.state.lock().locks.handles_of_owner(lock))).collect()
+    }
+}
+
+/// A program that shares memory begins by trying or testing an exclusive lock, to learn whether it is the first user.
+fn record_refusal(file: &OpenFile, lock: &Lock) {
+    if lock.kind == LockKind::Write && !file.inode.state.lock().locks.is_used_by(file.handle) {
+        file.may_have_met_users.store(true, SeqCst);
     }
 }
 

@@ -374,7 +374,8 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     assert!(found.iter().all(|text| text == "old" || text == "overwritten"), "{found:?}");
     other.unlink(ROOT, b"deleted").unwrap();
     let chains = Chains::of(&cluster);
-    eventually("the deleted file is collected", || chains.chunks_of(deleted.inode).is_empty());
+    // A file that nobody has open is removed after a second.
+    sleep(Duration::from_secs(3));
     std::thread::scope(|scope| {
         scope.spawn(|| assert_eq!(read.contents(), b"new"));
         scope.spawn(|| assert_eq!(errno(silent.write(wanted.handle, 0, b"late")), Some(libc::EIO)));
@@ -382,8 +383,11 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     });
     assert_eq!(errno(silent.fsync(wanted.handle)), Some(libc::EIO));
     assert_eq!(wanted.try_read(0, 1), Err(libc::EIO));
-    assert_eq!(deleted.try_read(0, 1), Err(libc::EIO));
-    assert_eq!(errno(silent.getattr(deleted.inode)), Some(libc::EIO));
+    assert_eq!(deleted.contents(), b"old");
+    assert_eq!(silent.getattr(deleted.inode).unwrap().links, 0);
+    let inode = deleted.inode;
+    deleted.close();
+    eventually("the deleted file is collected", || chains.chunks_of(inode).is_empty());
     unwanted.close();
     assert_eq!(load(&other, "unwanted"), b"only stalled");
     [&other, &silent].iter().for_each(|client| assert_same(&load(client, "wanted"), &pattern(3, CHUNK)));

@@ -37,6 +37,8 @@ pub(crate) struct OpenFile {
     follower: Mutex<Option<Saved<SavedFollower>>>,
     executor: Mutex<Option<Saved<SavedExecutor>>>,
     is_closing: AtomicBool,
+    /// While it had no lock, it has looked for other users of the file, and may have found some. Its program will not rebuild the file.
+    pub may_have_met_users: AtomicBool,
     /// Once set, the handle may normally no longer change the file's size.
     first_write_error: OnceLock<Error>,
     cursor: Mutex<DirectoryCursor>,
@@ -45,7 +47,7 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
-    fn new(inode: Arc<Inode>, saved: Saved<SavedHandle>) -> Self {
+    fn new(inode: Arc<Inode>, saved: Saved<SavedHandle>, is_inherited: bool) -> Self {
         let SavedHandle { write, sync, errors_at_open, last_cookie, .. } = *saved;
         Self {
             handle: Handle(saved.number),
@@ -58,6 +60,7 @@ impl OpenFile {
             follower: Mutex::default(),
             executor: Mutex::default(),
             is_closing: AtomicBool::new(false),
+            may_have_met_users: AtomicBool::new(is_inherited),
             first_write_error: saved
                 .first_write_error
                 .as_ref()
@@ -213,13 +216,17 @@ impl HandleTable {
             first_write_error: None,
             last_cookie: None,
         };
-        Ok(self.restore(inode, Saved::insert(&self.recovery, saved)?))
+        Ok(self.add(OpenFile::new(inode, Saved::insert(&self.recovery, saved)?, false)))
     }
 
     /// Adds the open file that a record describes.
     pub fn restore(&self, inode: Arc<Inode>, saved: Saved<SavedHandle>) -> Handle {
-        let (handle, file) = (Handle(saved.number), Arc::new(OpenFile::new(inode, saved)));
-        self.open.write().insert(handle, file);
+        self.add(OpenFile::new(inode, saved, true))
+    }
+
+    fn add(&self, file: OpenFile) -> Handle {
+        let handle = file.handle;
+        self.open.write().insert(handle, Arc::new(file));
         handle
     }
 

@@ -474,9 +474,8 @@ async fn attempt(
     };
     match outcome {
         // A retry would fail in the same way, and the keep-alive thread would see nothing to repair.
-        Err(error @ (TooLarge { .. } | Unreadable { .. } | Unsupported { .. })) => {
-            return Err(Error::io(error.to_string()));
-        }
+        Err(error @ (TooLarge { .. } | Unreadable { .. })) => return Err(Error::io(error.to_string())),
+        Err(error @ Unsupported { .. }) => return Err(Error::unsupported(error.to_string())),
         // The keep-alive thread gets the same error, and rejoins. We retry even if the server rejects this client: an
         // operator can renew credentials or undo an upgrade, but cannot bring back buffered writes that an error
         // dropped.

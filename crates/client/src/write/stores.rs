@@ -16,7 +16,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use catena_types::{Feature, InodeId, Moment};
-use catena_wire::meta::{AfterCommit, LeaseMode, LockKind, Operation, Want};
+use catena_wire::meta::{AfterCommit, LeaseMode, LockKind, MappingReport, Operation, Want};
+use rustix::io::Errno;
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
@@ -89,17 +90,26 @@ impl Core {
         let writable = self.handles.all().into_iter().filter(|file| file.options.write);
         let mut drops = Vec::new();
         for inode in BTreeMap::from_iter(writable.map(|file| (file.inode.id, file.inode.clone()))).values() {
-            let state = &mut inode.state.lock();
-            self.sync_stores(inode, state, since)?;
-            let dropped_at = state.errors.dropped_at().filter(|_| state.stores.is_mapped);
-            let is_locked = state.locks.holds_any() || !state.locks.unlocking.is_empty();
-            if is_locked && dropped_at > state.stores.reported_drop {
-                Guard::unlocked(state, || self.report_mapping(inode, true))?;
-                state.stores.reported_drop = dropped_at;
-            }
+            let dropped_at = match self.publish_stores_to(inode, since) {
+                Err(error) if error.is_errno(Errno::INTR) || self.sessions.is_stopped() => return Err(error),
+                // One file's failure, such as the end of its volume's session, must not keep the locks of all others.
+                outcome => outcome.unwrap_or_else(|_| Some(Moment::now())),
+            };
             drops.extend(dropped_at.map(|at| (inode.id, at)));
         }
         Ok(drops)
+    }
+
+    fn publish_stores_to(self: &Arc<Self>, inode: &Arc<Inode>, since: Moment) -> Result<Option<Moment>> {
+        let state = &mut inode.state.lock();
+        self.sync_stores(inode, state, since)?;
+        let dropped_at = state.errors.dropped_at().filter(|_| state.stores.is_mapped);
+        let is_locked = state.locks.holds_any() || !state.locks.unlocking.is_empty();
+        if is_locked && dropped_at > state.stores.reported_drop {
+            Guard::unlocked(state, || self.report_mapping(inode, MappingReport::LostStores))?;
+            state.stores.reported_drop = dropped_at;
+        }
+        Ok(dropped_at)
     }
 
     fn sync_stores(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, since: Moment) -> Result<()> {
@@ -134,15 +144,15 @@ impl Core {
             && state.stores.announced_in != tenure
             && state.locks.handles_with_parts().next().is_some()
         {
-            Guard::unlocked(state, || self.report_mapping(inode, false))?;
+            Guard::unlocked(state, || self.report_mapping(inode, MappingReport::Mapped))?;
             state.stores.announced_in = tenure;
         }
         Ok(())
     }
 
-    fn report_mapping(&self, inode: &Inode, has_lost_stores: bool) -> Result<()> {
+    pub fn report_mapping(&self, inode: &Inode, report: MappingReport) -> Result<()> {
         if self.io.chunks.format_level().allows(Feature::LockedMappings) {
-            inode.session.call(Operation::ReportMapping { inode: inode.id, has_lost_stores })?;
+            inode.session.call(Operation::ReportMapping { inode: inode.id, report })?;
         }
         Ok(())
     }

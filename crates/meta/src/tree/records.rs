@@ -171,7 +171,8 @@ pub enum SessionState {
     Active,
     /// Its lease has run out, so nobody waits for it. It still keeps these files, linked or not. The volume's root in this
     /// list means that the session may have any other unlinked file open too, because it expired before it had told a
-    /// new leader which.
+    /// new leader which. The files after the volume's inode 0, which never exists, had links when the session was last
+    /// heard, so it may only have cached them.
     Expired {
         orphans: Vec<InodeId>,
     },

@@ -382,8 +382,8 @@ impl Volume {
                 self.open(waiter, inode, purpose)?;
                 return self.acquire(waiter.context(), inode, Want::Name).map(reply);
             }
-            &Operation::ReportMapping { inode, has_lost_stores } => {
-                self.record_mapping(inode, client, has_lost_stores);
+            &Operation::ReportMapping { inode, report } => {
+                self.record_mapping(inode, client, report);
                 return Ok(Reply::Done);
             }
             Operation::CheckLosses { directory, files } => {

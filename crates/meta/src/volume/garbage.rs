@@ -49,7 +49,7 @@ pub struct Cleanup {
     /// The inodes that were unlinked before this term. A session that this leader has not heard from may have them open.
     inherited: BTreeSet<InodeId>,
     /// The files that were unlinked while an expired session held them, which could not be asked whether it has them open.
-    kept_for_expired: BTreeSet<InodeId>,
+    pub kept_for_expired: BTreeSet<InodeId>,
     /// When the holders of unlinked inodes were last reminded to release them.
     reminded: Moment,
     /// Files whose writers may have left chunks that no layout refers to.

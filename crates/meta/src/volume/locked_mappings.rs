@@ -4,33 +4,41 @@
 //! exclusive locks on other parts to update it. Whoever finds no lock on the file rebuilds it. An unlock makes the stores durable. If
 //! they are lost before that, the updater may still take its update for complete, and the others would undo it.
 //!
-//! The file is then *spoiled*: nobody gets an `fcntl` lock on it until all those locks have gone, and the first must be exclusive.
+//! The file is then *spoiled*: nobody gets an `fcntl` lock on it until all those locks have gone. A program that saw those locks must
+//! then begin with an exclusive one.
 
 use catena_types::{ClientId, Feature, InodeId};
-use catena_wire::meta::{Error, LockKind};
+use catena_wire::meta::{Error, LockKind, MappingReport};
 
 use super::Volume;
 use crate::tree::{Change, HeldLock, MappingState};
 
+/// Users mark their presence on one byte, to which a neighbouring lock may be joined. A longer shared lock is a reader's, as on an SQLite
+/// database that is mapped only to be read.
+const MAX_MARK_BYTES: u64 = 16;
+
 impl Volume {
-    pub(super) fn record_mapping(&mut self, inode: InodeId, client: ClientId, has_lost_stores: bool) {
+    pub(super) fn record_mapping(&mut self, inode: InodeId, client: ClientId, report: MappingReport) {
+        if report == MappingReport::PlainUser {
+            return self.unspoil_if_unused(inode);
+        }
         if self.tree.has_locks(inode, client)
             && self.tree.format_level.allows(Feature::LockedMappings)
             && self.mapping_state(inode).is_none()
         {
             self.set_mapping_state(inode, Some(MappingState::Intact));
         }
-        if has_lost_stores {
+        if report == MappingReport::LostStores {
             self.spoil_if_updating(inode, client);
         }
     }
 
     /// For a client that may have lost stores to the file.
     pub(super) fn spoil_if_updating(&mut self, inode: InodeId, client: ClientId) {
-        let has = |kind| self.fcntl_locks(inode).any(|held| held.client == client && held.lock.kind == kind);
+        let locks = || self.fcntl_locks(inode).filter(|held| held.client == client).map(|held| held.lock);
         if self.mapping_state(inode) == Some(MappingState::Intact)
-            && has(LockKind::Read)
-            && has(LockKind::Write)
+            && locks().any(|lock| lock.kind == LockKind::Read && lock.last - lock.first < MAX_MARK_BYTES)
+            && locks().any(|lock| lock.kind == LockKind::Write)
         {
             tracing::warn!(%inode, %client, "{}", Error::StoresLost);
             self.set_mapping_state(inode, Some(MappingState::Spoiled));

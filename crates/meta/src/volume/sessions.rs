@@ -248,6 +248,12 @@ impl Volume {
                     if orphans.contains(&self.settings.volume.root()) {
                         self.sessions.with_unknown_holds.insert(client);
                     }
+                    let mark = self.mark_of_possible_opens();
+                    for &inode in orphans.iter().skip_while(|&&inode| inode != mark) {
+                        if self.tree.orphans.contains(&inode) {
+                            self.cleanup.kept_for_expired.insert(inode);
+                        }
+                    }
                     orphans
                         .retain(|&inode| self.tree.orphans.contains(&inode) || self.tree.file(inode).is_ok());
                     orphans.into_iter().for_each(|inode| self.edit_hold(inode, client, |_| ()));
@@ -630,7 +636,10 @@ impl Volume {
         session.notices.clear();
         session.lock_queries.clear();
         let held = session.held.clone();
-        let mut orphans = Vec::from_iter(held.intersection(&self.tree.orphans).copied());
+        let (kept, mut orphans): (Vec<_>, Vec<_>) = (held.intersection(&self.tree.orphans).copied())
+            .partition(|inode| self.cleanup.kept_for_expired.contains(inode));
+        orphans.push(self.mark_of_possible_opens());
+        orphans.extend(kept);
         orphans.extend(self.files_that_may_be_open(client, &held));
         if self.sessions.is_unreclaimed(client) {
             self.sessions.with_unknown_holds.insert(client);
@@ -649,6 +658,11 @@ impl Volume {
         self.backlogs.acknowledge_session(client);
         self.stop_awaiting(client);
         self.note_whether_all_have_expired();
+    }
+
+    /// See [`SessionState::Expired`].
+    fn mark_of_possible_opens(&self) -> InodeId {
+        self.settings.volume.inode(0)
     }
 
     /// The linked files that a later leader must keep for an expired session. Those that it has a lease on come first, then the newest.

@@ -91,6 +91,11 @@ pub fn is_io_uring_worker(thread: u32) -> bool {
     stat_field(thread, FLAGS).is_none_or(|flags| flags & libc::PF_IO_WORKER as u64 != 0)
 }
 
+/// Whether the thread belongs to no program, as those that serve a loop device.
+pub(super) fn is_kernel_thread(thread: u32) -> bool {
+    stat_field(thread, FLAGS).is_some_and(|flags| flags & libc::PF_KTHREAD as u64 != 0)
+}
+
 /// Whether the thread has acted on a fatal signal.
 pub(super) fn has_taken_fatal_signal(thread: u32) -> bool {
     stat_field(thread, FLAGS).is_some_and(|flags| flags & libc::PF_SIGNALED as u64 != 0)

@@ -61,7 +61,11 @@ pub fn handles_of(thread: u32, inode: u64) -> io::Result<Vec<u64>> {
     descriptors.retain(|&(_, other)| other == inode);
     let handles = if descriptors.is_empty() { Vec::new() } else { probe(thread, descriptors)? };
     // An exiting thread shows no descriptors, whichever it had when it made its request.
-    if is_exiting(thread) { Err(ErrorKind::NotFound.into()) } else { Ok(handles) }
+    if is_exiting(thread) && !super::caller::is_kernel_thread(thread) {
+        Err(ErrorKind::NotFound.into())
+    } else {
+        Ok(handles)
+    }
 }
 
 /// The inodes that the thread has mapped shared, or could map for writing. Call it only in an inspection.

@@ -294,6 +294,17 @@ pub struct Listing {
     pub newest_cookie: u64,
 }
 
+/// What a client has seen of a file that programs lock and map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MappingReport {
+    /// The client has mapped the file, and has locks on it.
+    Mapped,
+    /// It has also dropped stores to the file.
+    LostStores,
+    /// A program wants a shared lock without having looked for other users, so it is not one that rebuilds the file.
+    PlainUser,
+}
+
 /// What a [`Lock`] asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockKind {

@@ -835,12 +835,12 @@ pub enum Operation {
         /// The client has the file open for the purpose in the notice, or is opening it.
         is_open: bool,
     },
-    /// Says that the client has mapped a file on which it has locks. Needs `Feature::LockedMappings`.
+    /// Reports on a file that programs may use as shared memory. Needs `Feature::LockedMappings`.
     ReportMapping {
         /// The file that is mapped.
         inode: InodeId,
-        /// The client has dropped stores to it.
-        has_lost_stores: bool,
+        /// What the client has seen.
+        report: MappingReport,
     },
     /// Fails as a rename of the directory would if these files had dropped writes too. Since protocol version 10.
     CheckLosses {
