@@ -30,3 +30,6 @@ LMDB's commits make no unlock at all. Errors alone are not sufficient either, si
 - An unlock makes stores durable, or gives `EIO`.
 - A host refuses a file's locks and page reads while a descriptor that has lost stores to it keeps a lock on a part of it.
 - Meta refuses a mapped file's locks if a host fails with both a shared and an exclusive lock on it, until all its users have left. It refuses those users exclusive locks on other files too, or SQLite's last connection would delete the log.
+
+At first only an exclusive lock could end that state. An SQLite database with `mmap_size` met the same conditions, and since SQLite begins with a shared lock, nobody could lock it again.
+Now a shared lock counts only if it covers a few bytes. And a wrong guess is harmless: once the locks have gone, only a descriptor that has looked for other users, and was refused, must begin with an exclusive lock.

@@ -10,6 +10,6 @@
 
 **Fix.** The rename gives `EIO` once if a file below has dropped writes, or a silent writer with unsynced ones (`meta/src/volume/losses_below.rs`). The mount's log names the files.
 
-**Cost.** While any file of the volume has a loss or another host's unsynced writes, meta walks the renamed tree, and answers nobody else meanwhile. If such a writer is below, the rename waits until it is heard: 0.4 s, or 2 s if it is dead.
+**Cost.** While any file of the volume has a loss or another host's unsynced writes, meta walks the renamed tree, and answers nobody else meanwhile. If such a writer is below, the rename waits until it is heard: 0.4 s, or 2 s if it is dead. A meta leader of 0.2.0 reports nothing.
 
 **Test.** `test_a_directorys_rename_reports_a_loss_below_it_once` in `testing/regressions/test_silent_hosts.py`.
