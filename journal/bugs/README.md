@@ -8,11 +8,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [`abandon` erases chains that its listing had not shown](abandon-erases-chains-that-it-did-not-list.md) | lost data |
-| [A lock's former holder, or a silent host, can cost other hosts their data](former-lock-holder-can-overwrite-the-next.md) | lost data |
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
+| [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [A write of over 16 MiB that extends a file can overwrite another host's append](long-write-overwrites-a-later-append.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
-| [A neighbour's lock lets a program that has lost its own lock truncate the file](neighbours-lock-admits-a-late-truncate.md) | lost data |
 | [An old meta leader deleted the chunks of restored files](old-leader-deleted-restored-files.md) | lost data |
 | [After a restore, a file that was replaced by rename has lost both its versions](restore-loses-a-file-replaced-by-rename.md) | lost data |
 | [A restore replaced a running volume if the manager restarted](restore-replaced-a-running-volume.md) | lost data |
@@ -48,7 +47,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks the directory that it is grafted in](down-volume-blocks-its-parent-directory.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
-| [`F_SETLKW` gives `EINTR`, and its process has the lock](interrupted-lock-is-kept.md) | hang or crash |
 | [A large failure can abort every manager in turn](large-batch-aborts-each-manager.md) | hang or crash |
 | [After a restore, a manager on the old etcd is not refused](manager-on-the-old-store-leads-for-ever.md) | hang or crash |
 | [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
@@ -112,6 +110,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [`copy_file_range` was made twice, and undid another host's later write](copy-was-made-twice.md) | lost data |
 | [A drive that returns after `catena trust` can be overwritten with a write that only it has](late-holder-is-compared-by-its-newest-version.md) | lost data |
+| [A file that a cut-off host had open was deleted under it](open-file-is-deleted-under-a-silent-host.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
 | [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
@@ -192,6 +191,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Ctrl-C dropped written text, and `close` succeeded](ctrl-c-dropped-written-text.md) | lost data |
 | [Two drives that lost a write outvote a third whose index is damaged](damaged-drive-is-outvoted.md) | lost data |
 | [A damaged list of lost chunks counted as empty](damaged-list-of-lost-chunks-counted-as-empty.md) | lost data |
+| [A returning host undid another host's SQLite commits](descriptor-that-lost-a-lock-takes-more.md) | lost data |
+| [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
 | [A drive that had changed places with another was given up](drive-that-changed-places-was-given-up.md) | lost data |
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
 | [An exit at the limit on threads lost writes in silence](exit-at-the-thread-limit-lost-writes.md) | lost data |
@@ -221,6 +222,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A host that only had a file open cost a cut-off writer its unsynced writes](idle-follower-took-a-cut-off-hosts-writes.md) | lost data |
 | [A job ran on after SIGTERM, and published half a file](job-ran-on-after-sigterm.md) | lost data |
 | [The kernel zeroed another host's later write in a mapped page](kernel-zeroed-another-hosts-later-write.md) | lost data |
+| [A killed process's io_uring write landed over its successor's](killed-ring-write-lands-late.md) | lost data |
 | [A killed process's write landed over a later, synced write](killed-writers-change-lands-late.md) | lost data |
 | [With one etcd member left, the guide discarded it for a backup](last-etcd-member-was-discarded.md) | lost data |
 | [The drive with the last good copy of a block was reformatted](last-good-block-was-reformatted.md) | lost data |
@@ -234,10 +236,12 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long append through the library was split](long-library-append-was-split.md) | lost data |
 | [A lookup undid a raise of the size, and synced appends and stores were lost](lookup-undid-a-raise.md) | lost data |
 | [One lost write to an index served old data, or aborted the server](lost-index-write-served-old-data.md) | lost data |
+| [A process that had lost its lock could change the files that the lock guarded](lost-lock-file-guards-nothing.md) | lost data |
 | [Lowering a size without the inode lock could raise it unrecorded](lowering-without-the-lock-could-raise-the-size.md) | lost data |
 | [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |
 | [The members that noticed a lost write were evicted](member-that-noticed-a-lost-write-was-evicted.md) | lost data |
 | [A move left both of a chain's copies on one server](move-left-both-copies-on-one-server.md) | lost data |
+| [A neighbour's lock lets a program that has lost its own lock truncate the file](neighbours-lock-admits-a-late-truncate.md) | lost data |
 | [A change of manager after a power cut let meta serve an old copy of etcd](new-manager-ends-metas-wait-for-witnesses.md) | lost data |
 | [A new size made the kernel zero another host's bytes in a mapped page](new-size-zeroed-another-hosts-bytes-in-a-page.md) | lost data |
 | [Drives that lost their last writes lost the whole file system](old-copies-lost-every-chain.md) | lost data |
@@ -255,6 +259,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Other hosts were not told of dropped writes if a grant overtook the owner's release](overtaken-release-hid-dropped-writes.md) | lost data |
 | [A host's own write called off a raise of the remembered size](own-write-called-off-a-raise.md) | lost data |
 | [The Python package could publish part of a file](package-has-gaps-around-signals-and-transactions.md) | lost data |
+| [Stores that an unlock had published vanished with no error](published-stores-vanish.md) | lost data |
 | [Python: an append left a zip archive unreadable](python-append-spoiled-a-zip-archive.md) | lost data |
 | [Python: a move between volumes dropped owners, times and extended attributes](python-move-dropped-attributes.md) | lost data |
 | [Python: a move in a failed transaction deleted the only copy](python-move-in-a-failed-transaction-deleted-the-file.md) | lost data |
@@ -264,6 +269,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [In Python, a write after a signal replaced the write before it](python-signal-handler-overwrote-a-write.md) | lost data |
 | [Python: `fsync` through the read proxy did nothing](python-sync-through-the-proxy-did-nothing.md) | lost data |
 | [Python: a text file that was never closed lost its last writes at exit](python-unclosed-text-file-lost-its-end.md) | lost data |
+| [A sync through a read-only mount cleared a file's error](read-only-mount-clears-an-error.md) | lost data |
 | [A user who could only read a file cleared its loss](reader-cleared-a-loss.md) | lost data |
 | [A refused append through io_uring truncated the log](refused-ring-append-truncated-the-log.md) | lost data |
 | [A remount during a failing long write erased other hosts' synced bytes](remount-forgot-a-failed-long-write.md) | lost data |
@@ -467,6 +473,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a power cut, one hung drive blocks its chains, and no command helps](hung-drive-blocks-recovery-from-a-power-cut.md) | hang or crash |
 | [A drive that hung while it was opened stopped its server's heartbeat](hung-drive-stopped-its-servers-heartbeat.md) | hang or crash |
 | [A chain's only member lost its heirs although its drive hung](hung-member-lost-its-heirs.md) | hang or crash |
+| [`F_SETLKW` gives `EINTR`, and its process has the lock](interrupted-lock-is-kept.md) | hang or crash |
 | [Killing a mount while it followed a directory's move hung its callers](killed-mount-hangs-while-it-follows-a-move.md) | hang or crash |
 | [A killed write waited for its host's other writes](killed-write-waited-for-its-hosts-other-writes.md) | hang or crash |
 | [Two hosts' large writes and write-backs waited for each other](large-writes-and-write-backs-deadlocked.md) | hang or crash |
@@ -548,6 +555,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drive with a damaged index could be reported as failed](damaged-index-was-reported-as-failed.md) | other |
 | [A dead appender made a log's writers wait for the drives for an hour](dead-appender-slowed-a-log-for-an-hour.md) | broken promise |
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |
+| [A shared log gave `EBUSY` after one of its writers had died](dead-hosts-log-gives-ebusy.md) | broken promise |
 | [A direct append through io_uring was refused if its process also used `io_submit`](direct-ring-append-was-refused.md) | broken promise |
 | [`..` gave `ESTALE` while another host kept moving the directory](dot-dot-failed-beside-moves.md) | broken promise |
 | [Writers of a volume that was down stopped large writes to the others](down-volume-held-the-memory-for-writes.md) | broken promise |

@@ -139,7 +139,6 @@ impl Sizes {
                 pause()?;
             }
             let correction = Correction { nodes, node, applied: None };
-            // The size is known already, and a silent writer has no say in the owners or the mode.
             let found = self
                 .client
                 .getattr_if_heard(inode)
