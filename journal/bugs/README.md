@@ -31,7 +31,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
 | [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
 | [`getcwd` gives `ENOENT` after a rename on its own host](own-rename-beside-a-lookup-breaks-getcwd.md) | wrong answer |
+| [Release 0.2.0's `catena trust --accept-data-loss` makes an upgraded cluster serve an old store](previous-trust-dismisses-witnesses.md) | wrong answer |
 | [A read-only mapping gives old bytes for ever after an orderly stop of its mount](read-only-mapping-outlives-its-mount.md) | wrong answer |
+| [`catena restore volume` lists a grafted volume's damaged files under other files' paths](restore-lists-paths-without-their-volume.md) | wrong answer |
 | [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
 | [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
@@ -39,7 +41,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
 | [A write lands after a restore has surveyed the chunks](write-lands-after-a-restores-survey.md) | wrong answer |
 | [One client can claim every volume's room](client-can-claim-all-the-room.md) | security |
+| [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
+| [A user's unfinished listings fill a mount's memory](open-listings-fill-the-mounts-memory.md) | security |
+| [Root with fewer capabilities than the supervisor can run `catena remount`](remount-needs-only-one-capability.md) | security |
 | [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [An asynchronous overwrite, a truncate and a page fault hang a file](asynchronous-write-truncate-and-fault-deadlock.md) | hang or crash |
@@ -75,6 +80,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`fsck` misses a snapshot's file that has lost its end](fsck-misses-a-lost-end-in-a-snapshot.md) | broken promise |
 | [A graft is renamed with its parent](graft-moves-with-its-parent.md) | broken promise |
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
+| [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [A new manager forgets the preallocations of a volume that is down](manager-forgets-a-down-volumes-preallocations.md) | broken promise |
 | [A restart of meta drops a healthy host's stores](meta-restart-drops-a-healthy-hosts-stores.md) | broken promise |
 | [A chunk that meta is creating escapes a doubt](new-chunk-escapes-a-doubt.md) | broken promise |

@@ -1,0 +1,53 @@
+"""The previous release's servers and commands, beside this release's."""
+
+import os
+
+import pytest
+from harness import MIB, Lab, attempt, eventually, expect, in_thread, known_issue, read_file, wait_until
+from harness.wire import Connection, record
+
+PREVIOUS_PROTOCOL = 9
+# The position of this request in `crates/wire`.
+AWAITED_WITNESSES = 18
+
+
+@known_issue("previous-trust-dismisses-witnesses")
+def test_the_previous_releases_trust_does_not_make_an_unchecked_store_lead(lab: Lab) -> None:
+    lab.up(servers=5, mounts=0)
+
+    def has_five_witnesses() -> bool:
+        lists = [line for line in lab.log("meta-0").splitlines() if "the witnesses are" in line]
+        return bool(lists) and lists[-1].count("storage-") == 5
+
+    wait_until(has_five_witnesses, "every server is a witness")
+    lab.kill("meta-0")
+    lab.power_cut(*lab.servers()[1:])
+    lab.do("start", "meta-0")
+    wait_until(lambda: "Volume 0 waits" in lab.admin("trust", check=False).stdout, "the volume waits", 60)
+    lab.forget_logs("meta-0")
+
+    # That release sends this for `--accept-data-loss`, which vouches for nothing.
+    meta = lab.flag("meta-0", "--listen"), lab.credentials("admin"), "meta"
+    attempt(lambda: Connection(*meta, version=PREVIOUS_PROTOCOL).call([AWAITED_WITNESSES, record(True)]))
+    leads = eventually(lambda: "leading volume=0" in lab.log("meta-0"), 20)
+    expect(not leads, "meta leads, although its store may have lost changes")
+
+
+@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
+@known_issue("long-append-fails-at-a-rollback")
+def test_a_long_append_outlasts_a_handover_to_the_previous_releases_meta(lab: Lab) -> None:
+    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    lab.up(mounts=1)
+    for node in "manager-0", "meta-0", *lab.servers(), "mount-0":
+        lab.do("upgrade", node, "--binary", new)
+    log, data = os.open(lab.path(0, "log"), os.O_WRONLY | os.O_CREAT | os.O_APPEND), b"a record" * (4 * MIB)
+    for server in lab.servers():
+        lab.do("slow", server, "--drive", 0, "--mibps", 4)
+    append = in_thread(os.write, log, data)
+    assert not append.has_ended(2)
+    lab.do("upgrade", "meta-0", "--binary", lab.binary)
+    for server in lab.servers():
+        lab.do("slow", server, "--drive", 0)
+    outcomes = append.outcome(60), attempt(os.write, log, b"next")
+    expect(outcomes == (len(data), 4), f"the append and the next give {outcomes}")
+    expect(read_file(lab.path(0, "log")) == data + b"next", "the log has other bytes")
