@@ -7,7 +7,7 @@ import os
 import random
 import resource
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -31,7 +31,7 @@ from harness import (
     wait_until,
     write_file,
 )
-from harness.calls import Child
+from harness.calls import Call, Child
 from harness.transfers import (
     MAP_32BIT,
     Ring,
@@ -303,18 +303,53 @@ def test_a_long_append_through_a_reused_entry_that_the_quota_refuses_leaves_noth
     expect(not (found := read_file(lab.path(1, "log"))), f"the append left {summary(found)}")
 
 
-@known_issue("long-write-overwrites-a-later-append")
-def test_an_append_beside_a_long_write_that_extends_the_file_survives(lab: Lab) -> None:
+def append_beside_a_long_write(lab: Lab, offset: int) -> tuple[Call, Call]:
+    """The write waits for the end of its buffer, which `mount-2` has. It begins past the end of the file, so the
+    record survives in either order of the two calls."""
     lab.up(mounts=3)
     here, there, _ = lab.paths("log")
     writer, appender = (
         os.open(here, os.O_WRONLY | os.O_CREAT),
         os.open(there, os.O_WRONLY | os.O_APPEND | os.O_SYNC),
     )
-    # The write begins past the end, so the record survives in either order of the two calls.
+    writing = in_thread(os.pwrite, writer, buffer_with_late_tail(lab, 40 * MIB), offset).settle(2)
+    return writing, in_thread(os.write, appender, b"record")
+
+
+@pytest.mark.parametrize("offset", [MIB, 16 * MIB])
+def test_an_append_beside_a_long_write_that_extends_the_file_survives(lab: Lab, offset: int) -> None:
+    writing, appending = append_beside_a_long_write(lab, offset)
+    appending.has_ended(5)
+    lab.signal(signal.SIGCONT, "mount-2")
+    assert (writing.result(), appending.result()) == (40 * MIB, 6)
+    expect(b"record" in read_file(lab.path(1, "log")), "the synced record is gone")
+
+
+def test_an_append_survives_the_long_write_of_a_host_that_had_the_file_to_itself(lab: Lab) -> None:
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("log")
+    writer = os.open(here, os.O_WRONLY | os.O_CREAT)
     writing = in_thread(os.pwrite, writer, buffer_with_late_tail(lab, 40 * MIB), MIB).settle(2)
-    appending = in_thread(os.write, appender, b"record")
+    appending = in_thread(lambda: os.write(os.open(there, os.O_WRONLY | os.O_APPEND | os.O_SYNC), b"record"))
     appending.has_ended(5)
     lab.signal(signal.SIGCONT, "mount-2")
     assert (writing.result(), appending.result()) == (40 * MIB, 6)
     expect(b"record" in read_file(there), "the synced record is gone")
+
+
+FAULTS_BETWEEN_STEPS: dict[str, Callable[[Lab], object]] = {
+    "a caller that is overdue": lambda lab: None,
+    "a remount": lambda lab: lab.catena("remount", lab.path(0)),
+    "a restart of meta": lambda lab: (lab.kill("meta-0"), lab.do("start", "meta-0")),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS_BETWEEN_STEPS)
+def test_a_long_write_stops_rather_than_replace_a_record_that_got_through(lab: Lab, fault: str) -> None:
+    writing, appending = append_beside_a_long_write(lab, MIB)
+    FAULTS_BETWEEN_STEPS[fault](lab)
+    assert appending.result() == 6
+    lab.signal(signal.SIGCONT, "mount-2")
+    written, found = writing.result(), read_file(lab.path(1, "log"))
+    expect(b"record" in found, "the synced record is gone")
+    expect(found.count(b"n") == written, f"the write gives {written}, and left {summary(found)}")

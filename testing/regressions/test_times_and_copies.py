@@ -26,7 +26,6 @@ from harness.older_copies import lose
 ZERO_RANGE = 16
 
 
-@known_issue("dead-hosts-overwrite-keeps-the-old-times")
 def test_an_overwrite_that_outlives_its_host_changes_the_files_times(lab: Lab) -> None:
     lab.up()
     (here, there), new = lab.paths("table"), os.urandom(2 * CHUNK)

@@ -154,6 +154,7 @@ pub(crate) struct State {
     pub writer_reports: WriterReports,
     pub locks: HeldLocks,
     pub long_appends: crate::write::LongAppends,
+    pub long_writes: crate::write::LongWrites,
     pub errors: FileErrors,
     /// When the mode was granted, meta knew of dropped writes that no sync had reported.
     pub has_dropped_writes_at_meta: bool,
@@ -245,6 +246,7 @@ impl State {
             writer_reports: WriterReports::default(),
             locks: HeldLocks::default(),
             long_appends: Default::default(),
+            long_writes: Default::default(),
             errors: FileErrors::default(),
             has_dropped_writes_at_meta: false,
             reported_loss: Serial::default(),
@@ -459,6 +461,7 @@ impl State {
             abandon: false,
             follows,
             writer_report,
+            long_write_report: self.long_writes.report,
         }
     }
 
@@ -494,6 +497,7 @@ impl State {
             is_appender: self.appenders.is_claimed(),
             follows: self.following.handles > 0,
             writer_report: self.writer_report(),
+            long_write_report: self.long_writes.report,
             may_have_stores: self.may_have_stores() && !self.write_backs.are_overtaken,
             executes: self.execution.is_claimed(),
         })

@@ -258,6 +258,7 @@ impl Core {
         state.following.record_expiry();
         state.appenders.record_hold_ended();
         state.writer_reports.record_hold_ended();
+        state.long_writes.record_hold_ended();
         state.execution.record_hold_ended();
         self.inodes.end_names(inode.id, &mut state);
         if state.mode.epoch().is_none() {
@@ -294,6 +295,7 @@ impl Core {
         state.held = false;
         state.appenders.record_hold_ended();
         state.writer_reports.record_hold_ended();
+        state.long_writes.record_hold_ended();
         state.execution.record_hold_ended();
         state.following.record_expiry();
         state.save_all();

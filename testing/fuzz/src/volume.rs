@@ -227,6 +227,7 @@ impl Peer {
             is_appender,
             follows,
             writer_report,
+            long_write_report: 0,
             may_have_stores,
             executes,
         }
@@ -611,6 +612,7 @@ impl Rig<'_> {
                         abandon: false,
                         follows: false,
                         writer_report: self.peer(client).writer_report(inode),
+                        long_write_report: 0,
                     };
                     (vec![release], Operation::Release)
                 }

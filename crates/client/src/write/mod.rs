@@ -14,6 +14,7 @@ mod durable_eof;
 mod hedging;
 mod holes;
 mod long_appends;
+mod long_writes;
 mod merge;
 pub mod outbox;
 mod owner;
@@ -45,6 +46,8 @@ use catena_wire::meta::{self, Unsynced, Want};
 pub use hedging::{Exemption, Hedging};
 pub use long_appends::LongAppend;
 pub(crate) use long_appends::{LongAppends, await_last_part};
+pub use long_writes::LongWrite;
+pub(crate) use long_writes::LongWrites;
 pub(crate) use merge::WriteBacks;
 pub use merge::{Merge, Rivals};
 pub(crate) use owner::record_dropped_writes;
@@ -145,6 +148,8 @@ impl Client {
     pub fn write(&self, handle: Handle, offset: u64, bytes: &[u8]) -> Result<()> {
         self.change(handle, |file| {
             let mut range = range_of(offset, bytes.len() as u64)?;
+            let is_long = bytes.len() > MAX_STEP_BYTES && self.may_end_by(handle, range.end)?;
+            let _long_write = is_long.then(|| self.begin_long_write(handle, None)).transpose()?;
             while !range.is_empty() {
                 let max_end = range.start + MAX_STEP_BYTES as u64;
                 let end = if range.end <= max_end { range.end } else { max_end / CHUNK * CHUNK };
@@ -312,6 +317,8 @@ impl Core {
             file.check_writes(state)?;
         }
         let end = write.position.offset().map(|offset| offset + write.bytes.len() as u64);
+        let size = state.attributes.size;
+        state.long_writes.record_step(end, size);
         self.announce_size(&file.inode, state, end);
         Ok(offset)
     }
@@ -336,6 +343,9 @@ impl Core {
             let is_uncertain = matches!(position, Position::FromKernel(offset) if !offset.is_certain(state));
             if let Some(offset) = position.offset().filter(|_| !is_uncertain) {
                 state.frozen.check_not_lost(&(offset..offset.saturating_add(write.bytes.len() as u64)))?;
+                if !self.check_step(&file.inode, state, offset)? {
+                    continue;
+                }
             }
             let offset = match position {
                 Position::FromKernel(kernel_offset) if is_uncertain => {

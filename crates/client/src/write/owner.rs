@@ -431,7 +431,8 @@ fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<(
     let epoch = commit.epoch;
     // The commit may let another client write, which must then announce its sizes, and buffer nothing.
     let release = (commit.after != AfterCommit::Keep).then(|| state.release(inode.id));
-    let reports = Vec::from_iter(release.filter(|release| release.follows || release.writer_report > 0));
+    let reports =
+        Vec::from_iter(release.filter(|it| it.follows || it.writer_report > 0 || state.long_writes.is_any()));
     let send = || inode.session.call_releasing(reports, Operation::Commit(commit)).map(|(reply, _)| reply);
     let reply = Guard::unlocked(state, || interrupt::shielded(send))?;
     if let (Reply::QuotaGrant(quota_grant), Some(owner)) = (reply, state.owner_at(epoch)) {

@@ -34,7 +34,7 @@ pub(crate) struct WriterReports {
 }
 
 /// Numbers rise across all files, because meta's hold can outlive an inode's state.
-fn next_report() -> u64 {
+pub(super) fn next_report() -> u64 {
     static LATEST: AtomicU64 = AtomicU64::new(0);
     LATEST.fetch_add(1, Relaxed) + 1
 }

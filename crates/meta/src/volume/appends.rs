@@ -630,6 +630,7 @@ impl Volume {
         self.check_room(inode, length, false, waiter.since)?;
         self.contention.record_shared_use(inode, waiter.client, self.now.moment);
         self.complete_backlog(inode)?;
+        self.await_long_writes(inode, waiter.client)?;
         let max_all_bytes = if cost_bytes == 0 { MAX_ALL_BACKLOGS_BYTES } else { BUSY_BYTES };
         if self.waiters.is_blocked(inode)
             || self.is_behind_barrier(inode)

@@ -284,6 +284,7 @@ impl Volume {
             self.admit_truncate(waiter, inode)?;
         }
         self.check_not_executed(waiter)?;
+        self.hold_back_appender(waiter)?;
         self.pass_barrier(&waiter.operation)?;
         let outcome = match &waiter.operation {
             Operation::Release

@@ -10,7 +10,7 @@ use super::leases::{Hold, Report, Right};
 use crate::tree::{FIRST_CLIENT, LAST_CLIENT};
 
 /// The rights that a hold carries.
-pub type Rights = [Option<Right>; 5];
+pub type Rights = [Option<Right>; 6];
 
 /// Every client's holds, by inode.
 #[derive(Debug, Default)]

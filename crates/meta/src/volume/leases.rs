@@ -28,6 +28,8 @@ pub enum Right {
     Appender,
     /// The client has the file open for writing. This is never recalled.
     Writer,
+    /// The client is in a [long write](super::long_writes). This is never recalled.
+    LongWrite,
 }
 
 impl Right {
@@ -76,6 +78,8 @@ pub struct Hold {
     pub is_writer: bool,
     /// The number of the report that last set `is_writer`.
     pub writer_report: u64,
+    /// See [`Release::long_write_report`].
+    pub long_write_report: u64,
     /// This leader has made the client the owner, and has allowed it no buffered write yet.
     pub is_new_owner: bool,
 }
@@ -102,6 +106,7 @@ impl Hold {
             (self.owes_stores && self.mode == LeaseMode::Cached).then_some(Right::Stores),
             self.is_appender.then_some(Right::Appender),
             self.is_writer.then_some(Right::Writer),
+            self.is_in_long_write().then_some(Right::LongWrite),
         ]
     }
 }
@@ -145,12 +150,13 @@ impl Volume {
     }
 
     pub(super) fn release(&mut self, client: ClientId, release: Release) {
-        let Release { inode, serial, names, mode, forget, abandon, follows, writer_report } = release;
+        let Release { inode, serial, names, mode, forget, abandon, follows, writer_report, .. } = release;
         let Some(&hold) = self.leases.get(inode, client) else { return };
         if follows {
             self.add_follower(inode, client);
         }
         self.record_writer(client, inode, true, writer_report);
+        self.record_long_write(client, inode, release.long_write_report);
         if (names || forget) && hold.names.granted <= serial {
             self.edit_hold(inode, client, |hold| hold.names = Names::default());
         }
@@ -294,7 +300,7 @@ impl Volume {
             }
             Right::Cached => !self.tree.is_being_written(inode),
             Right::SharedRead => !self.tree.is_directory(inode),
-            Right::Names => true,
+            Right::Names | Right::LongWrite => true,
             Right::SharedWrite | Right::Owned | Right::Stores | Right::Appender | Right::Writer => false,
         }
     }

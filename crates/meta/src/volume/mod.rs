@@ -51,6 +51,7 @@ mod leases;
 mod locked_mappings;
 mod locks;
 mod losses_below;
+mod long_writes;
 mod namespace;
 mod preallocations;
 mod proposals;

@@ -120,6 +120,7 @@ impl Volume {
             hold.is_writer &= hold.writer_report > 0;
         });
         self.record_writer(client, inode, true, claim.writer_report);
+        self.record_long_write(client, inode, claim.long_write_report);
         if let Some(owner) = self.leases.owner(inode).filter(|&owner| self.has_other_writer(inode, owner))
             && self.may_have_unsynced_writes(inode, owner)
             && !self.tree.is_expired(owner)
@@ -211,6 +212,8 @@ impl Volume {
         if lost > Unsynced::Nothing && self.tree.file(inode).is_ok() {
             let serial = self.next_serial();
             self.edit_sync_state(inode, |state| state.dropped = Some(serial));
+            // An overwrite may have reached its chain, although no commit has brought its time.
+            self.grow(inode, 0);
         }
     }
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_client::{Credit, Handle, InodeId, WriteKind, ZeroCopyBuffer};
+use catena_client::{Credit, Handle, InodeId, LongWrite, WriteKind, ZeroCopyBuffer};
 use catena_types::Buffer;
 use rustix::io::{Errno, Result};
 
@@ -165,7 +165,8 @@ impl<'work> Joining<'work> {
         let may_go_on = adapter.split.limits.may_go_on(part.transfer.size);
         let may_be_append = (may_go_on || earlier.is_some()) && adapter.may_be_append(node, &part);
         let is_step = u64::from(part.transfer.size) == MAX_STEP && part.bytes().end.is_multiple_of(CHUNK);
-        let needs_look = earlier.is_some() || (may_go_on && (may_be_append || !is_step));
+        let needs_look = earlier.is_some()
+            || (may_go_on && (may_be_append || !is_step || self.may_end_by(part.bytes().end)?));
         let (began, caller_waits) =
             (Instant::now(), needs_look && part.bytes().end > adapter.highest_size(node));
         loop {
@@ -213,16 +214,23 @@ impl<'work> Joining<'work> {
         {
             self.caller = Some(waiting);
         }
-        let is_answered = Cell::new(false);
+        let (is_answered, is_at_end_of_file) = (Cell::new(false), Cell::new(progress.is_at_end_of_file));
         let answer = || {
             is_answered.set(true);
-            reply(self.adapter.count_part(progress.written_to(self.written.get()), &self.part));
+            reply(
+                self.adapter
+                    .count_part(progress.written_to(self.written.get(), is_at_end_of_file.get()), &self.part),
+            );
         };
         if has_work {
             let end = self.caller.as_ref().map_or(bytes.end, |caller| caller.bytes.end);
             let kind = if progress.is_append { WriteKind::Append } else { WriteKind::Offset };
             let steps = steps_for_part(progress.written..bytes.end, end, progress.is_append);
-            if let Err(errno) = self.write_steps(&steps, Some(kind), &answer)
+            let outcome = self.hold_appends_back(&progress, &steps).and_then(|long_write| {
+                is_at_end_of_file.set(long_write.is_some());
+                self.write_steps(&steps, Some(kind), &answer)
+            });
+            if let Err(errno) = outcome.inspect_err(|_| split.long_writes.end(&self.part))
                 && self.written.get() == bytes.start
             {
                 split.progress.end(&progress);
@@ -233,6 +241,40 @@ impl<'work> Joining<'work> {
             answer();
         }
         Ok(())
+    }
+
+    fn may_end_by(&self, offset: u64) -> Result<bool> {
+        self.adapter.client.may_end_by(Handle(self.part.transfer.handle), offset).errno()
+    }
+
+    /// Begins a [`LongWrite`] if the file may end with one of the `steps`, other than at the end of the call.
+    fn begin_long_write(&self, steps: &[Range<u64>], call_end: u64) -> Result<Option<LongWrite>> {
+        match steps.iter().rfind(|step| step.end < call_end) {
+            Some(step) if self.may_end_by(step.end)? => self
+                .adapter
+                .client
+                .begin_long_write(Handle(self.part.transfer.handle), None)
+                .errno()
+                .map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    /// For the next `steps` of a synchronous call. Keep the result until they have been written.
+    fn hold_appends_back(&self, progress: &Progress, steps: &[Range<u64>]) -> Result<Option<Arc<LongWrite>>> {
+        let (Self { adapter, part, .. }, kept) = (self, &self.adapter.split.long_writes);
+        let resume = || adapter.client.begin_long_write(Handle(part.transfer.handle), Some(progress.written));
+        let long_write = match kept.of(part) {
+            _ if progress.is_append => None,
+            _ if !progress.is_at_end_of_file => self.begin_long_write(steps, progress.end)?.map(Arc::new),
+            None => Some(Arc::new(resume().errno()?)),
+            long_write => long_write,
+        };
+        match long_write.clone().filter(|_| steps.last().is_some_and(|step| step.end < progress.end)) {
+            Some(long_write) => kept.keep(part, long_write),
+            None => kept.end(part),
+        }
+        Ok(long_write)
     }
 
     /// Gives one outcome to this request, to the parts that have come after it, and to those that are yet to come.
@@ -321,7 +363,18 @@ impl<'work> Joining<'work> {
             followers.truncate(count);
         }
         let last = followers.last().map_or(part, |last| last.part);
-        self.write_steps(&steps(part.bytes().start..last.bytes().end), kind, &|| ())
+        let steps = steps(part.bytes().start..last.bytes().end);
+        let kind = match &steps[..] {
+            [first, _, ..] if kind.is_none() => Some(adapter.classify_joined(
+                node,
+                &part.for_bytes(first),
+                &self.assemble(first, true)?.bytes,
+            )),
+            _ => kind,
+        };
+        let is_plain = kind == Some(WriteKind::Offset);
+        let _long_write = is_plain.then(|| self.begin_long_write(&steps, last.bytes().end)).transpose()?;
+        self.write_steps(&steps, kind, &|| ())
     }
 
     fn place(&self) -> Place {
@@ -352,7 +405,6 @@ impl<'work> Joining<'work> {
             let bytes = step.start..step.start + buffer.bytes.len() as u64;
             let joined = part.for_bytes(&bytes);
             if index == 0 && steps.len() > 1 {
-                kind = kind.or_else(|| Some(adapter.classify_joined(node, &joined, &buffer.bytes)));
                 if kind == Some(WriteKind::Append)
                     && bytes == *step
                     && self.append_whole(&buffer.bytes, steps)?

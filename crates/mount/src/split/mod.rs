@@ -17,6 +17,7 @@
 pub mod answers;
 pub mod callers;
 mod glances;
+mod long_writes;
 pub mod plan;
 pub mod progress;
 pub mod queue;
@@ -34,6 +35,7 @@ use parking_lot::Mutex;
 
 use self::answers::Answers;
 use self::glances::Glances;
+use self::long_writes::LongWrites;
 use self::progress::ProgressTable;
 use self::queue::Queue;
 use self::steps::{Cut, StepReader};
@@ -49,6 +51,7 @@ pub const MAX_WAIT_FOR_CALLER: Duration = Duration::from_secs(30);
 pub struct SplitCalls {
     pub limits: PartLimits,
     pub progress: ProgressTable,
+    pub long_writes: LongWrites,
     pub queue: Queue,
     pub unfinished: UnfinishedWrites,
     pub answers: Answers,
@@ -64,6 +67,7 @@ impl SplitCalls {
         Ok(Self {
             limits,
             progress: ProgressTable::restore(records)?,
+            long_writes: LongWrites::start()?,
             queue: Queue::new(limits),
             unfinished: UnfinishedWrites::restore(records)?,
             answers: Answers::restore(records, |request| device.reclaim(request))?,

@@ -34,6 +34,9 @@ pub struct Progress {
     /// An append was stored, and yet the kernel returns a short count. Its caller must not append the rest a second time.
     #[serde(deserialize_with = "or_default")]
     is_miscounted: bool,
+    /// The file may have ended at `written`.
+    #[serde(deserialize_with = "or_default")]
+    pub is_at_end_of_file: bool,
 }
 
 fn or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(rest: D) -> Result<T, D::Error> {
@@ -41,8 +44,8 @@ fn or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(rest: D)
 }
 
 impl Progress {
-    pub fn written_to(self, written: u64) -> Self {
-        Self { written, ..self }
+    pub fn written_to(self, written: u64, is_at_end_of_file: bool) -> Self {
+        Self { written, is_at_end_of_file, ..self }
     }
 
     pub fn new(part: &Part, call: &WaitingCall) -> Self {
@@ -57,6 +60,7 @@ impl Progress {
             end: call.bytes.end,
             answered: 0,
             is_miscounted: false,
+            is_at_end_of_file: false,
         }
     }
 }

@@ -292,6 +292,10 @@ pub struct Release {
     /// Unless zero, the client has the file open for writing: see [`SetWriter`](super::Operation::SetWriter).
     #[serde(default)]
     pub writer_report: u64,
+    /// Odd while the client extends the file by a write of several steps, which other clients' appends must wait for.
+    /// Each change gives a higher number.
+    #[serde(default)]
+    pub long_write_report: u64,
 }
 
 /// One hold, as a client presents it in a `Join` in order to keep it.
@@ -324,4 +328,7 @@ pub struct Claim {
     /// The client may execute the file without asking: see [`Open`](super::Operation::Open).
     #[serde(default)]
     pub executes: bool,
+    /// As in a [`Release`].
+    #[serde(default)]
+    pub long_write_report: u64,
 }

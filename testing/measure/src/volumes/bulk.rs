@@ -189,6 +189,7 @@ impl Session {
             abandon: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
         };
         let call = Call { releases: nodes.iter().map(release).collect(), ..self.call(Operation::Release) };
         runtime().block_on(deliver(self.caller.clone(), call)).map(drop)

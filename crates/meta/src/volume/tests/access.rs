@@ -105,6 +105,7 @@ fn one_that_answers_is_renewed_for_ever() {
         abandon: false,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
     }];
     let call = Call {
         client: A,
@@ -169,6 +170,7 @@ fn a_new_session_gets_no_lease_by_claiming_it() {
         is_appender: false,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
         may_have_stores: false,
         executes: false,
     };
@@ -206,6 +208,7 @@ fn a_guest_cannot_starve_a_rename_by_holding_each_of_its_files_in_turn() {
                 abandon: false,
                 follows: false,
                 writer_report: 0,
+                long_write_report: 0,
             }],
             operation: Operation::Release,
             withdraw: false,
@@ -284,6 +287,7 @@ fn a_guest_cannot_stop_an_owner_from_buffering_by_claiming_to_append() {
         is_appender: true,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
         may_have_stores: false,
         executes: false,
     };
@@ -347,6 +351,7 @@ fn a_guest_cannot_hold_up_a_change_of_size_by_following_anew() {
                 abandon,
                 follows,
                 writer_report: 0,
+                long_write_report: 0,
             }],
             operation: Operation::FollowSize { inode },
             withdraw: false,
@@ -405,7 +410,17 @@ fn a_guest_cannot_fail_a_snapshot_by_caching_its_truncated_files_anew() {
         rig.pass(2 * SECOND);
         for &inode in &files {
             let (names, mode, forget, abandon, follows) = (true, true, false, false, false);
-            let release = Release { inode, serial, names, mode, forget, abandon, follows, writer_report: 0 };
+            let release = Release {
+                inode,
+                serial,
+                names,
+                mode,
+                forget,
+                abandon,
+                follows,
+                writer_report: 0,
+                long_write_report: 0,
+            };
             // The call that waits has the release unblock the file.
             for (releases, operation) in [
                 (vec![], acquire(inode, Want::Read)),

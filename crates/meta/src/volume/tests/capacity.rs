@@ -51,6 +51,7 @@ fn killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others() {
         is_appender: false,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
         may_have_stores: false,
         executes: false,
     };
@@ -103,6 +104,7 @@ fn the_guests_with_one_credentials_file_cannot_hold_inodes_without_limit() {
             is_appender: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
             may_have_stores: false,
             executes: false,
         }
@@ -134,6 +136,7 @@ fn bare_claim(inode: InodeId) -> Claim {
         is_appender,
         follows,
         writer_report: 0,
+        long_write_report: 0,
         may_have_stores: false,
         executes: false,
     }

@@ -84,6 +84,7 @@ fn a_new_leader_announces_nothing_until_the_followers_have_claimed() {
             is_appender: false,
             follows,
             writer_report: 0,
+            long_write_report: 0,
             may_have_stores: false,
             executes: false,
         }]

@@ -43,6 +43,7 @@ fn a_lost_holders_lock_passes_on_only_once_nobody_can_write_before_the_fence() {
                     is_appender: false,
                     follows: false,
                     writer_report: 0,
+                    long_write_report: 0,
                     may_have_stores: false,
                     executes: false,
                 }],
@@ -130,6 +131,7 @@ fn an_expired_writer_is_fenced_at_once_if_others_write_without_asking() {
         is_appender: false,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
         may_have_stores: false,
         executes: false,
     };

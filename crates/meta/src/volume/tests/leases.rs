@@ -57,6 +57,7 @@ fn a_release_does_not_end_a_grant_that_it_has_not_seen() {
             abandon: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
         },
     );
     rig.call(A, truncate(inode, 0)).unwrap();
@@ -122,6 +123,7 @@ fn a_silent_owner_keeps_a_file_that_nobody_wants() {
             is_appender: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
             may_have_stores: false,
             executes: false,
         }],
@@ -213,6 +215,7 @@ fn shared_writers_that_fall_silent_together_lose_nothing_until_one_has_been_back
         is_appender: false,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
         may_have_stores: false,
         executes: false,
     };
@@ -276,6 +279,7 @@ fn a_session_that_never_returns_ends() {
             abandon: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
         },
     );
     rig.call(B, unlink("file")).unwrap();
@@ -327,6 +331,7 @@ fn a_contended_file_becomes_shared_and_is_unshared_later() {
             abandon: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
         },
     );
     rig.pass(CONFLICT_WINDOW + SECOND);
@@ -365,6 +370,7 @@ fn an_open_file_outlives_its_name_and_a_late_open_still_finds_it() {
             abandon: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
         },
     );
     rig.pass(2 * SECOND);
@@ -413,6 +419,7 @@ fn a_lock_outlives_the_leader_but_not_its_holders_lease() {
                 is_appender: false,
                 follows: false,
                 writer_report: 0,
+                long_write_report: 0,
                 may_have_stores: false,
                 executes: false
             }]

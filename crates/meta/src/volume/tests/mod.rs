@@ -325,6 +325,7 @@ impl Rig {
                         abandon: false,
                         follows: false,
                         writer_report: 0,
+                        long_write_report: 0,
                     },
                 );
             }

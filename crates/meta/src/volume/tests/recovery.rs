@@ -84,6 +84,7 @@ fn a_new_leader_waits_only_until_every_session_has_reclaimed() {
                 is_appender: false,
                 follows: false,
                 writer_report: 0,
+                long_write_report: 0,
                 may_have_stores: false,
                 executes: false
             }]
@@ -145,6 +146,7 @@ fn a_new_leader_keeps_an_unlinked_file_for_whoever_may_have_it_open() {
                 is_appender: false,
                 follows: false,
                 writer_report: 0,
+                long_write_report: 0,
                 may_have_stores: false,
                 executes: false
             }]
@@ -176,6 +178,7 @@ fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
                     abandon: false,
                     follows: false,
                     writer_report: 0,
+                    long_write_report: 0,
                 },
             );
         }
@@ -196,6 +199,7 @@ fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
             is_appender: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
             may_have_stores: false,
             executes: false,
         },
@@ -312,6 +316,7 @@ fn a_release_that_is_retried_through_a_new_leader_does_not_end_a_later_grant() {
             is_appender: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
             may_have_stores: false,
             executes: false,
         }],
@@ -327,6 +332,7 @@ fn a_release_that_is_retried_through_a_new_leader_does_not_end_a_later_grant() {
             abandon: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
         },
     );
     rig.call(A, commit(&owned, 20, AfterCommit::Keep)).unwrap();
@@ -364,6 +370,7 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
         is_appender: false,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
         may_have_stores: false,
         executes: false,
     }];
@@ -401,6 +408,7 @@ fn a_grant_of_ownership_that_was_lost_with_the_leader_is_recalled() {
             is_appender: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
             may_have_stores: false,
             executes: false,
         }],

@@ -52,6 +52,7 @@ fn add_files(rig: &mut Rig, numbers: std::ops::Range<u64>) {
                 abandon: false,
                 follows: false,
                 writer_report: 0,
+                long_write_report: 0,
             },
         );
     }

@@ -88,6 +88,7 @@ fn give_lease_back(rig: &mut Rig, client: ClientId, inode: InodeId) {
             abandon: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
         },
     );
     rig.settle();
@@ -213,6 +214,7 @@ fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
         is_appender: true,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
         may_have_stores: false,
         executes: false,
     };
@@ -279,6 +281,7 @@ fn a_release_that_drops_writes_is_answered_only_once_the_next_leader_would_know(
             abandon: true,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
         };
         let ticket = rig.post_call(A, 0, vec![release], Operation::Release);
         let is_answered = rig.answer(ticket).is_some();
@@ -309,6 +312,7 @@ fn a_release_that_drops_writes_counts_even_if_a_grant_has_overtaken_it() {
         abandon: true,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
     };
     rig.release(A, release);
     assert!(has_dropped_writes(&mut rig, inode));

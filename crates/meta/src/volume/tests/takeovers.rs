@@ -36,6 +36,7 @@ pub(super) fn open(inode: InodeId, locked: bool) -> Claim {
         is_appender: false,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
         may_have_stores: false,
         executes: false,
     }
@@ -82,6 +83,7 @@ impl Rig {
                     abandon: false,
                     follows: false,
                     writer_report: 0,
+                    long_write_report: 0,
                 },
             );
             self.peer(A).behaviour = Behaviour::Manual;

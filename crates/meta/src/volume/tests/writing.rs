@@ -55,6 +55,7 @@ fn a_lost_owner_is_fenced_before_anyone_reads_and_its_unpublished_chunks_are_gar
                 is_appender: false,
                 follows: false,
                 writer_report: 0,
+                long_write_report: 0,
                 may_have_stores: false,
                 executes: false
             }]
@@ -375,6 +376,7 @@ fn a_generation_that_a_new_leader_calls_garbage_is_never_written_again() {
                 abandon: false,
                 follows: false,
                 writer_report: 0,
+                long_write_report: 0,
             },
         );
     }

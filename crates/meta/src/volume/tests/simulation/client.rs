@@ -488,6 +488,7 @@ impl Client {
             abandon,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
         };
         self.call(vec![release], Operation::Release);
     }
@@ -535,6 +536,7 @@ impl Client {
                 is_appender: false,
                 follows: false,
                 writer_report: self.descriptors.report(inode),
+                long_write_report: 0,
                 may_have_stores: false,
                 executes: false,
             })

@@ -63,6 +63,7 @@ impl Directory {
             abandon: false,
             follows: false,
             writer_report: 0,
+            long_write_report: 0,
         }
     }
 

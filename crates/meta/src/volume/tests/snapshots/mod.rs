@@ -220,6 +220,7 @@ fn a_deletion_recalls_the_snapshots_name_even_across_a_failover() {
         is_appender: false,
         follows: false,
         writer_report: 0,
+        long_write_report: 0,
         may_have_stores: false,
         executes: false,
     };

@@ -46,7 +46,17 @@ impl Descriptors {
         {
             let (serial, writer_report) = Default::default();
             let [names, mode, forget, abandon, follows] = [false; 5];
-            releases.push(Release { inode, serial, names, mode, forget, abandon, follows, writer_report });
+            releases.push(Release {
+                inode,
+                serial,
+                names,
+                mode,
+                forget,
+                abandon,
+                follows,
+                writer_report,
+                long_write_report: 0,
+            });
         }
         for release in releases {
             if release.forget {
