@@ -11,9 +11,10 @@
 **Fix.** [The mount holds the lock](../shown-sizes.md#keeping-the-inflated-size-from-appends) of every such file that is open for writing. A write, `fsync` or `chmod` that had the lock first lowers the size before it is answered.
 An append that still comes at the inflated size, and would set the position, waits for the cluster and fails once with `EINTR`, having changed nothing.
 
-**What remains.** An append gets past the lock if it waits behind a call that is killed, or behind another kind of call, or if the serving process is replaced, or over 1,024 such files are open.
-With `ulimit -f` it then gets `SIGXFSZ`, because the kernel checks that limit before it sends a request (`generic_write_check_limits`).
+If the call that has the lock is killed while a process with `ulimit -f` waits in a write, it keeps the lock until the host is back. The kernel checks that limit before it sends a request (`generic_write_check_limits` in `fs/read_write.c`).
+
+**What remains.** An append gets past the lock if it waits behind another kind of call, such as a `rename`, or if the serving process is replaced, or over 1,024 such files are open. With `ulimit -f` it then gets `SIGXFSZ`.
 
 **Cost.** On a host that has been cut off for eight seconds, calls that need the inode lock of such a file cannot be killed until the host is back, or its mount is stopped.
 
-**Test.** `testing/regressions/test_inflated_size.py`, where `test_an_append_behind_a_killed_call_does_not_exceed_the_size_limit` is expected to fail.
+**Test.** `testing/regressions/test_inflated_size.py`, where `test_an_append_does_not_exceed_the_size_limit_when_the_serving_process_crashes` is expected to fail.

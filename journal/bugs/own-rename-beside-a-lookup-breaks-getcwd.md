@@ -1,14 +1,17 @@
 # `getcwd` gives `ENOENT` after a rename on its own host
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A working directory was renamed while three processes polled for a file under its old name. After about half of 300 renames `getcwd` gave `ENOENT`, and still did 5 s later.
 On ext4 it never did.
 
 **Found by.** Running real programs on a lab's mounts.
 
-**Cause.** Probably: the kernel revalidates the old name without the directory's lock. If that lookup's `ENOENT` (`mount/src/adapter/names.rs`) comes after the rename's reply, the kernel unhashes the entry that it has just moved.
+**Cause.** The kernel revalidates the old name without the directory's lock. If that lookup's `ENOENT` came after the rename's reply, the kernel unhashed the entry that it had just moved.
 
-**Fix.** None has been built. Answer a lookup that overlaps this host's rename of that name with the old entry.
+**Fix.** Such a lookup began before the rename returned, so it gets the directory (`mount/src/adapter/old_names.rs`). A lookup that arrives during the rename must be of that kind, since any other needs the lock that the rename has.
+For one that arrives in the next ten seconds, the caller's kernel stack decides.
 
-**Test.** `test_getcwd_follows_its_own_hosts_rename_beside_lookups_of_the_old_name` in `testing/regressions/test_kernels_own_answers.py` is expected to fail, though not in every run.
+**Cost.** For those ten seconds, a lookup of the old name inspects its caller. On a kernel that shows no stacks, only the lookups that arrive during the rename are recognised.
+
+**Test.** `test_getcwd_follows_its_own_hosts_rename_beside_lookups_of_the_old_name` and `test_getcwd_follows_many_renames_while_the_old_names_are_polled` in `testing/regressions/test_kernels_own_answers.py`.

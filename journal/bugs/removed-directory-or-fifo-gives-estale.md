@@ -1,6 +1,6 @@
 # A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`
 
-**Status:** open. **Kind:** broken promise. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** broken promise. **Area:** the kernel's cache.
 
 **How it showed.** About a second after an open FIFO was removed, `fstat` gave `ESTALE`, although reads and writes worked. So did `fstat` of a removed file's `O_PATH` descriptor.
 In a removed working directory, `stat(".")` and `chdir("..")` gave `ESTALE`, and so did a create, which should give `ENOENT`. One host is enough. The previous release does the same.
@@ -9,10 +9,12 @@ In a removed working directory, `stat(".")` and `chdir("..")` gave `ESTALE`, and
 
 **Cause.** The kernel sends no `OPEN` for these uses, so the client does not hold the inode, and meta deletes it. `GETATTR` then fails, and the kernel needs it for each step of a path.
 
-**Fix.** None. Two were considered, and neither was built. The mount could answer with the last attributes, but it keeps none for such nodes, and a path that races with a removal
-needs the `ESTALE` in order to start over. Or it could hold every inode for which the kernel has a node. But the kernel keeps the node of a name that another host has removed
-until that name is next used, so the space of removed files would not come back. Leave such a directory by an absolute path, and remove a FIFO once it is closed.
+**Fix.** The mount answers with the kernel's own copy of the attributes, and no links (`mount/src/adapter/deleted.rs`). Names in such a directory give `ENOENT`.
+A path that has just been resolved to the inode still gets `ESTALE`, which it needs in order to start over.
+
+**What is left.** A change of such an inode's attributes, and an `open` through `/proc/self/fd`, give `ESTALE`, because the inode is gone. The mount could hold every inode for which the kernel has a node.
+But the kernel keeps the node of a name that another host has removed until that name is next used, so the space of removed files would not come back.
 
 **Cost.** None.
 
-**Test.** `test_an_open_fifo_or_a_working_directory_outlasts_its_name` in `testing/regressions/test_stale_kernel_state.py` is expected to fail.
+**Test.** `test_an_open_fifo_or_a_working_directory_outlasts_its_name` in `testing/regressions/test_stale_kernel_state.py`. `test_the_mode_of_a_removed_fifo_can_be_changed` there is expected to fail.

@@ -98,7 +98,6 @@ def test_an_asynchronous_write_a_truncate_and_a_fault_do_not_hang(lab: Lab) -> N
     assert [caller.result() for caller in callers] == [None] * len(calls)
 
 
-@known_issue("link-of-a-growing-file-gives-enoent", sometimes=True)
 def test_a_file_can_be_linked_beside_appends_and_stats(lab: Lab) -> None:
     def keep_appending() -> None:
         log = os.open(path, os.O_RDWR | os.O_APPEND)

@@ -99,7 +99,6 @@ def test_an_append_that_has_read_the_inflated_size_does_not_set_the_position(lab
     assert read_file(lab.path(1, "log")) == b"oldnew"
 
 
-@known_issue("append-took-the-inflated-size")
 def test_an_append_behind_a_killed_call_does_not_exceed_the_size_limit(lab: Lab) -> None:
     _, outcome = append_behind_a_killed_call(lab, limit_file_sizes)
     expect(outcome == 6, f"the append gives {outcome}")
@@ -116,3 +115,17 @@ def test_a_mount_that_holds_inode_locks_can_be_stopped(lab: Lab) -> None:
     expect(isinstance(call.outcome(60), OSError), "the append is not failed")
     heal()
     wait_until(lambda: not lab.is_running("mount-0"), "the mount has stopped")
+
+
+@known_issue("append-took-the-inflated-size")
+def test_an_append_does_not_exceed_the_size_limit_when_the_serving_process_crashes(lab: Lab) -> None:
+    lab.up()
+    heal, log = healer(lab), open_log(lab, "log")
+    lab.do("cut", "mount-0")
+    wait_until(lambda: remembered_size(log) >= INFLATED_SIZE, "the size is inflated")
+    limit_file_sizes()
+    call = in_thread(append, log).settle()
+    lab.signal(signal.SIGKILL, "mount-0")
+    call.has_ended(10)
+    heal()
+    expect((outcome := call.outcome(60)) == 6, f"the append gives {outcome}")

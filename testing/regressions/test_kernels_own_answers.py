@@ -2,6 +2,7 @@
 
 import fcntl
 import itertools
+import mmap
 import os
 import resource
 import signal
@@ -29,7 +30,6 @@ from harness import (
 USER = 5001
 
 
-@known_issue("lock-from-the-end-uses-the-remembered-size")
 def test_two_hosts_cannot_both_lock_the_bytes_after_the_end_of_a_log(lab: Lab) -> None:
     lab.up()
     write_file(lab.path(0, "log"), bytes(100))
@@ -39,6 +39,15 @@ def test_two_hosts_cannot_both_lock_the_bytes_after_the_end_of_a_log(lab: Lab) -
     fcntl.lockf(theirs, fcntl.LOCK_EX, 10, 0, os.SEEK_END)
     outcome = attempt(fcntl.lockf, ours, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 0, os.SEEK_END)
     expect(isinstance(outcome, OSError), f"the second lock gives {outcome!r}")
+
+
+@known_issue("lock-from-the-end-uses-the-remembered-size")
+def test_a_writer_can_lock_the_last_bytes_that_another_host_has_appended(lab: Lab) -> None:
+    lab.up()
+    ours = os.open(lab.path(0, "log"), os.O_WRONLY | os.O_CREAT)
+    write_file(lab.path(1, "log"), bytes(100), 0)
+    outcome = attempt(fcntl.lockf, ours, fcntl.LOCK_EX, 10, -10, os.SEEK_END)
+    expect(outcome is None, f"the lock gives {outcome!r}")
 
 
 @known_issue("size-limit-uses-the-remembered-size")
@@ -81,7 +90,6 @@ def test_getcwd_follows_another_hosts_move_of_the_directory(lab: Lab) -> None:
     expect(has_followed, "getcwd gives the old path until the directory is used")
 
 
-@known_issue("own-rename-beside-a-lookup-breaks-getcwd", sometimes=True)
 def test_getcwd_follows_its_own_hosts_rename_beside_lookups_of_the_old_name(lab: Lab) -> None:
     lab.up(mounts=1)
     names = [lab.path(0, f"run-{number}") for number in range(30)]
@@ -95,6 +103,28 @@ def test_getcwd_follows_its_own_hosts_rename_beside_lookups_of_the_old_name(lab:
         for call in rename, *lookups:
             call.result()
         expect((found := attempt(os.getcwd)) == str(new), f"getcwd gives {found!r}")
+        assert not old.exists()
+
+
+def test_getcwd_follows_many_renames_while_the_old_names_are_polled(lab: Lab) -> None:
+    def poll() -> None:
+        while True:
+            (names[turn[0]] / "done").exists()
+
+    lab.up(mounts=1)
+    names, turn = [lab.path(0, f"run-{number}") for number in range(250)], mmap.mmap(-1, 1)
+    names[0].mkdir()
+    pollers = [in_process(poll) for _ in range(3)]
+    os.chdir(names[0])
+    for old, new in itertools.pairwise(names):
+        os.rename(old, new)
+        time.sleep(0.005)
+        expect((found := attempt(os.getcwd)) == str(new), f"after a rename, getcwd gives {found!r}")
+        assert not old.exists()
+        turn[0] += 1
+        time.sleep(0.002)
+    for poller in pollers:
+        poller.kill()
 
 
 CHANGES_FOR_OWNERS: dict[str, Callable[[int], None]] = {

@@ -359,7 +359,6 @@ def test_a_file_can_be_extended_although_a_block_of_its_frozen_last_chunk_is_los
     expect(outcome is None, f"a write at the end gives {outcome!r}")
 
 
-@known_issue("refused-zero-range-grows-the-file", sometimes=True)
 def test_a_zero_range_that_loses_the_last_quota_to_another_writer_leaves_the_size_alone(lab):
     lab.up(servers=1, mounts=3)
     lab.path(0, "tree").mkdir()

@@ -142,9 +142,9 @@ def write_unseen(lab: Lab, descriptor: int, offset: int, data: bytes = b"x") -> 
     return write.outcome()
 
 
-@known_issue("valid-calls-fail-with-no-fault")
-def test_a_write_at_a_size_that_was_raised_without_the_lock_succeeds(lab: Lab) -> None:
-    """Such a raise can make the kernel let an append go, which then looks like this write."""
+def write_at_a_size_that_was_raised_without_the_lock(lab: Lab) -> tuple[int, object]:
+    """Such a raise can make the kernel let an append go, which then looks like this write.
+    Returns its descriptor and its outcome."""
     lab.up(mounts=3)
     here, there, _ = lab.paths("file")
     write_file(here, b"11")
@@ -155,9 +155,19 @@ def test_a_write_at_a_size_that_was_raised_without_the_lock_succeeds(lab: Lab) -
     os.pwrite(ours, b"33", 4)
     time.sleep(2.1)
     assert write_unseen(lab, ours, 3) == 1
-    if isinstance(outcome := write_unseen(lab, ours, 2), InterruptedError):
-        assert read_file(there) == b"112x33" and write_unseen(lab, ours, 2) == 1
-    assert read_file(there) == b"11xx33"
+    return ours, write_unseen(lab, ours, 2)
+
+
+def test_a_write_at_a_size_that_was_raised_without_the_lock_is_refused_however_late(lab: Lab) -> None:
+    ours, outcome = write_at_a_size_that_was_raised_without_the_lock(lab)
+    there = lab.path(1, "file")
+    assert isinstance(outcome, InterruptedError) and read_file(there) == b"112x33"
+    assert (write_unseen(lab, ours, 2), read_file(there)) == (1, b"11xx33")
+
+
+@known_issue("valid-calls-fail-with-no-fault")
+def test_a_write_at_a_size_that_was_raised_without_the_lock_succeeds(lab: Lab) -> None:
+    _, outcome = write_at_a_size_that_was_raised_without_the_lock(lab)
     expect(outcome == 1, f"the write gives {outcome!r}")
 
 

@@ -194,7 +194,7 @@ def test_a_32_bit_writer_that_waits_for_its_buffer_shows_no_part_of_a_chunk(lab:
     write_file(here, b"o" * length, offset := 5 << 30)
     writer, buffer = os.open(here, os.O_WRONLY), buffer_with_late_tail(lab, length, MAP_32BIT)
     writing = in_thread(transfer_with_32_bits, name, writer, buffer, offset)
-    eventually(lambda: read_file(there, offset, 1) == b"n", 2)
+    eventually(lambda: read_file(there, offset, 1) == b"n")
     found = read_file(there, offset, length)
     lab.signal(signal.SIGCONT, "mount-2")
     expect_whole_chunks(found, length, 0)

@@ -34,7 +34,7 @@ from test_split_calls import buffer_with_late_tail, expect_whole_chunks, up
     [
         (14 * MIB, 4 * MIB),
         (15 * MIB, 2 * MIB),
-        pytest.param(0, 17 * MIB, marks=known_issue("split-read-hides-a-later-error")),
+        (0, 17 * MIB),
     ],
     ids=["inside a chunk", "at a chunk's end", "over 16 MiB"],
 )
@@ -46,6 +46,17 @@ def test_a_split_read_that_reaches_a_corrupt_chunk_gives_eio(lab: Lab, start: in
     reader = os.open(lab.path(0, "file"), os.O_RDONLY)
     outcome = attempt(os.preadv, reader, [mmap.mmap(-1, length)], start, seconds=120)
     expect(getattr(outcome, "errno", None) == errno.EIO, f"the read gives {summary(outcome)}")
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["buffered", "direct"])
+def test_a_read_that_is_too_long_to_keep_gives_eio_for_its_last_chunk(lab: Lab, flags: int) -> None:
+    lab.up(cache_mib=0)
+    write_file(lab.path(1, "file"), data := os.urandom(CHUNK), 64 * CHUNK)
+    for server in lab.servers():
+        lab.flip_bit(server, data[20_000:20_064])
+    reader = os.open(lab.path(0, "file"), os.O_RDONLY | flags)
+    outcome = attempt(os.preadv, reader, [mmap.mmap(-1, 65 * CHUNK)], 0, seconds=120)
+    expect(getattr(outcome, "errno", None) == errno.EIO, f"the long read gives {summary(outcome)}")
 
 
 @pytest.mark.parametrize(("event", "is_changed"), [("remount", True), ("crash", True), ("crash", False)])

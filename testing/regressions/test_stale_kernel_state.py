@@ -17,6 +17,7 @@ from harness import (
     MIB,
     PAGE,
     AsyncIo,
+    Lab,
     Mapping,
     attempt,
     checked,
@@ -657,7 +658,6 @@ def test_a_rename_in_a_volume_that_is_down_holds_up_no_other_volume(lab):
     expect(outcome is None, f"a rename in the healthy volume gives {outcome!r}")
 
 
-@known_issue("removed-directory-or-fifo-gives-estale", sometimes=True)
 @pytest.mark.parametrize("kind", ["fifo", "directory"])
 def test_an_open_fifo_or_a_working_directory_outlasts_its_name(lab, kind):
     lab.up()
@@ -673,6 +673,20 @@ def test_an_open_fifo_or_a_working_directory_outlasts_its_name(lab, kind):
         os.rmdir(there)
     fails = eventually(lambda: isinstance(attempt(os.stat, used), OSError), seconds=10)
     expect(not fails, f"stat gives {attempt(os.stat, used)!r}")
+    assert os.stat("." if kind == "directory" else used).st_nlink == 0
+    if kind == "directory":
+        outcomes = [attempt(call, "child") for call in (os.mkdir, os.stat, lambda it: open(it, "w"))]
+        expect(all(isinstance(it, FileNotFoundError) for it in outcomes), f"its names give {outcomes}")
+
+
+@known_issue("removed-directory-or-fifo-gives-estale")
+def test_the_mode_of_a_removed_fifo_can_be_changed(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("name")
+    os.mkfifo(here)
+    fifo = os.open(here, os.O_RDWR)
+    os.unlink(there)
+    expect(not (error := eventually(lambda: attempt(os.fchmod, fifo, 0o600))), f"fchmod gives {error!r}")
 
 
 def test_several_threads_can_open_a_renamed_file_in_a_moved_directory_beside_renames(lab):

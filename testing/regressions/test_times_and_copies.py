@@ -84,7 +84,6 @@ def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_m
     copies.result()
 
 
-@known_issue("refused-zero-range-grows-the-file")
 def test_a_zero_range_that_fails_on_a_file_in_doubt_leaves_the_size_alone(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("file")

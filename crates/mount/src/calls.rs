@@ -198,6 +198,10 @@ impl Calls {
             std::thread::sleep(MIN_POLL_INTERVAL);
         }
     }
+
+    pub fn is_closed(&self) -> bool {
+        self.table.lock().closed
+    }
 }
 
 impl Call<'_> {

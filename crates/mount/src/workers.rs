@@ -435,11 +435,11 @@ impl Workers {
         {
             return Some(attempt);
         }
-        match answer.inspect_err(|&errno| self.calls.metrics.failed(errno)) {
+        match answer {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(&answer.parts())),
             Ok(None) => {}
             Err(errno) => {
-                self.device.reply(header.unique, Err(errno));
+                self.refuse(header, errno);
                 call.synced.into_iter().for_each(|handle| self.adapter.client.confirm_report(handle));
             }
         }
@@ -464,10 +464,15 @@ impl Workers {
             false => Arc::into_inner(held).map(Some).ok_or(Errno::IO),
         });
         unserved.unwrap_or_else(|errno| {
-            self.calls.metrics.failed(errno);
-            self.device.reply(unique, Err(errno));
+            self.refuse(write.header, errno);
             None
         })
+    }
+
+    fn refuse(&self, request: InHeader, errno: Errno) {
+        let errno = self.adapter.prepare_refusal(request, errno, &|| !self.calls.is_closed());
+        self.calls.metrics.failed(errno);
+        self.device.reply(request.unique, Err(errno));
     }
 
     fn stop_receiving(self: &Arc<Self>) {

@@ -58,22 +58,15 @@ impl Client {
             } else {
                 self.core.preallocate(&file.inode, &range)?;
             }
-            if mode == FallocateFlags::ZERO_RANGE {
-                self.core.get_quota_to_zero(&file.inode, &range)?;
-            }
-            if !mode.contains(KEEP_SIZE) {
+            let min_size = if mode.contains(KEEP_SIZE) { 0 } else { range.end };
+            if !action.is_empty() {
+                let is_punch = mode.contains(FallocateFlags::PUNCH_HOLE);
+                self.core.zero_range(file, range, is_punch, min_size, keeper)?;
+            } else if !mode.contains(KEEP_SIZE) {
                 file.check_writes(&*file.lock_in_valid_session()?)?;
                 let changes =
-                    meta::AttributeChanges { size: Some(range.end), only_grow: true, ..Default::default() };
+                    meta::AttributeChanges { size: Some(min_size), only_grow: true, ..Default::default() };
                 self.core.change_attributes(&file.inode, Some(file), changes)?;
-            }
-            // Zero the range after growing the file, or an append could land in the range and stay there.
-            if !action.is_empty() {
-                let has_grown = !mode.contains(KEEP_SIZE);
-                let is_punch = mode.contains(FallocateFlags::PUNCH_HOLE);
-                self.core
-                    .zero_range(file, range, is_punch, keeper)
-                    .map_err(|error| error.after_change_if(has_grown))?;
             }
             Ok(())
         })
@@ -128,32 +121,24 @@ impl Core {
         inode.session.call_releasing(releases, operation).map(drop)
     }
 
-    /// Call before the file grows to hold `range`, so that a refusal leaves its size alone.
-    fn get_quota_to_zero(self: &Arc<Self>, inode: &Arc<Inode>, range: &Range<u64>) -> Result<()> {
-        let state = &mut inode.state.lock();
-        inode.await_write_backs(state)?;
-        loop {
-            self.lease(inode, state, Want::Own)?;
-            match state.missing_quota_to_punch(range, range.end.max(state.attributes.size)) {
-                Some(missing) => self.ask_for_quota(inode, state, missing)?,
-                None => return Ok(()),
-            }
-        }
-    }
-
     /// Makes a range read as zeros. Chunks that it covers to their ends give their space back, and after a punch
     /// those that it covers wholly give back their quota too.
+    ///
+    /// The file grows to `min_size` last, so that a failure leaves its size alone. It does so under the same ownership, or an
+    /// append could land in the range and stay there.
     fn zero_range(
         self: &Arc<Self>,
         file: &OpenFile,
         range: Range<u64>,
         is_punch: bool,
+        min_size: u64,
         mut keeper: Option<&mut LeaseKeeper>,
     ) -> Result<()> {
         let inode = &file.inode;
         inode.session.wait_until_connected()?;
         let mut state = inode.state.lock();
         inode.await_write_backs(&mut state)?;
+        let mut has_asked_for_trim = false;
         loop {
             self.lease(inode, &mut state, Want::Own)?;
             file.check_writes(&state)?;
@@ -161,13 +146,20 @@ impl Core {
                 continue;
             }
             state.frozen.check_not_lost(&range)?;
-            if let Some(missing) = state.missing_quota_to_punch(&range, state.attributes.size) {
+            let size = state.attributes.size.max(min_size);
+            let to_grow = || state.missing_quota(&(size..size)).filter(|_| size > state.attributes.size);
+            if state.would_expose_dirty_tail(size) {
+                self.ask_for_trim(inode, &mut state, &mut has_asked_for_trim)?;
+            } else if let Some(missing) = state.missing_quota_to_punch(&range, size).or_else(to_grow) {
                 self.ask_for_quota(inode, &mut state, missing)?;
             } else if keeper.is_some() && state.is_too_late_to_keep_lease() {
                 inode.wait_while(&mut state, State::is_too_late_to_keep_lease)?;
             } else {
                 keeper.iter_mut().for_each(|keeper| keeper.begin(&mut state));
-                let zero = |state: &mut Guard<'_>| self.zero_drained_range(inode, state, &range, is_punch);
+                let zero = |state: &mut Guard<'_>| {
+                    self.zero_drained_range(inode, state, &range, is_punch)
+                        .and_then(|()| grow(state, min_size))
+                };
                 if let Some(outcome) = self.with_drained(inode, &mut state, zero)? {
                     break outcome?;
                 }
@@ -179,6 +171,9 @@ impl Core {
         if range.start < state.attributes.size {
             self.sync(inode, &mut state).map_err(Error::after_partial_change)?;
             file.check_writes(&state)?;
+        }
+        if min_size > 0 {
+            self.announce_size(inode, &mut state, Some(min_size));
         }
         if state.owner.as_ref().is_some_and(|owner| !owner.emptied.is_empty()) {
             // Meta unbinds them when the ownership ends. That drops the file's pages, which the caller's kernel has locked.
@@ -241,6 +236,14 @@ impl Core {
         }
         Ok(())
     }
+}
+
+fn grow(state: &mut State, min_size: u64) -> Result<()> {
+    if state.attributes.size < min_size {
+        state.owner.as_ref().filter(|owner| !owner.has_failed).ok_or(meta::Error::Revoked)?;
+        state.record_grown(min_size);
+    }
+    Ok(())
 }
 
 fn record_punch(state: &mut State) {

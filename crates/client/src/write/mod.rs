@@ -426,10 +426,7 @@ impl Core {
         let offset = write.position.offset().unwrap_or(state.attributes.size);
         let range = range_of(offset, write.bytes.len() as u64)?;
         if state.would_expose_dirty_tail(range.end) {
-            if std::mem::replace(&mut write.has_asked_for_trim, true) {
-                return Err(Error::io("the file cannot grow, because a block of its last chunk is lost"));
-            }
-            return self.step_down(inode, state).map(|()| None);
+            return self.ask_for_trim(inode, state, &mut write.has_asked_for_trim).map(|()| None);
         }
         let unsynced = write.unsynced();
         if !state.may_buffer(unsynced) {

@@ -55,6 +55,13 @@ impl State {
         self.attributes.allocated_bytes = owner.chunks.saturating_mul(CHUNK).min(self.attributes.size);
     }
 
+    /// For an owner that makes the file at least this long, and writes nothing.
+    pub(super) fn record_grown(&mut self, size: u64) {
+        self.record_written(size..size);
+        // The last chunk counts up to the size.
+        self.record_allocated(0);
+    }
+
     /// For an owner that has changed these bytes. An empty range only makes the file at least that long.
     pub(super) fn record_written(&mut self, Range { start, end }: Range<u64>) {
         let now = Timestamp::now();
@@ -337,6 +344,19 @@ impl Core {
         .map(drop)
     }
 
+    /// Gives up an ownership with a dirty tail, so that meta tries the trim again. Fails if the call `has_asked` already.
+    pub(super) fn ask_for_trim(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        has_asked: &mut bool,
+    ) -> Result<()> {
+        if std::mem::replace(has_asked, true) {
+            return Err(Error::io("the file cannot grow, because a block of its last chunk is lost"));
+        }
+        self.step_down(inode, state)
+    }
+
     /// Growing a file needs no new chunk, so its owner does not have to give it up for that.
     pub fn grow_as_owner(
         self: &Arc<Self>,
@@ -370,9 +390,7 @@ impl Core {
             return Ok(false);
         }
         let errors = state.errors.counts();
-        state.record_written(size..size);
-        // The last chunk counts up to the size.
-        state.record_allocated(0);
+        state.record_grown(size);
         self.sync(inode, state).map_err(Error::after_partial_change)?;
         state.errors.check_writes_since(&errors)?;
         Ok(true)

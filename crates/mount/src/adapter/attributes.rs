@@ -57,7 +57,7 @@ fn split_time(time: SystemTime) -> (i64, u32) {
     (since_epoch.div_euclid(NANOSECONDS) as i64, since_epoch.rem_euclid(NANOSECONDS) as u32)
 }
 
-fn join_time(seconds: i64, nanoseconds: u32) -> Option<SystemTime> {
+pub fn join_time(seconds: i64, nanoseconds: u32) -> Option<SystemTime> {
     let whole = Duration::from_secs(seconds.unsigned_abs());
     let time = if seconds < 0 { UNIX_EPOCH.checked_sub(whole) } else { UNIX_EPOCH.checked_add(whole) };
     time?.checked_add(Duration::from_nanos(nanoseconds.into()))

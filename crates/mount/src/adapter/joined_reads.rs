@@ -15,7 +15,7 @@ use crate::split::Part;
 use crate::split::callers::{Hints, Seen, WaitingCall, is_synchronous};
 use crate::split::progress::Progress;
 use crate::split::queue::Turn;
-use crate::split::steps::{CHUNK, Cut, MAX_STEP, StepReader, length_of, steps, take_front};
+use crate::split::steps::{CHUNK, Cut, StepReader, length_of, steps, take_front};
 use crate::split::submission::Submission;
 
 impl Adapter {
@@ -55,7 +55,7 @@ impl Adapter {
             && !part.bytes().end.is_multiple_of(CHUNK)
             && !self.client.is_immutable(InodeId(part.header.node));
         // The kernel would turn the error of a synchronous call's later part into a short count.
-        let may_end_early = || u64::from(size) < MAX_STEP && !split.is_busy(&part);
+        let may_end_early = || !split.is_busy(&part);
         // A short request is seldom a part. One that meets the end of the file needs no look at its caller.
         let mut alone = None;
         if progress.is_none() && !(split.limits.gathers(&part) && (may_tear || may_end_early())) {
@@ -174,7 +174,8 @@ impl Adapter {
         Ok(reader)
     }
 
-    /// Reads up to 16 MiB of a call at its first part, since only the first part's error reaches the caller.
+    /// Reads all of a call at its first part, since only that part's error reaches the caller. The bytes for which there is no
+    /// memory are read again for their own parts.
     fn cover_later_parts(
         &self,
         part: Part,
@@ -183,12 +184,21 @@ impl Adapter {
         call: &mut Call,
         memory: &Memory,
     ) -> Result<()> {
-        let end = steps(waiting.bytes.clone()).first().map_or(0, |step| step.end);
-        let later_chunks = part.bytes().end.next_multiple_of(CHUNK)..end;
-        if !later_chunks.is_empty() {
-            match memory.try_take_for_later_parts((end - part.transfer.offset) as usize) {
-                Some(credit) => reader.fetch_at_once(end, credit),
-                None => drop(self.fetch(part, later_chunks, call, memory)?),
+        let own_end = part.bytes().end.next_multiple_of(CHUNK);
+        if waiting.bytes.end <= own_end {
+            return Ok(());
+        }
+        for step in steps(part.transfer.offset..waiting.bytes.end) {
+            let take_memory = || memory.try_take_for_later_parts((step.end - step.start) as usize);
+            let credit = reader.is_next(&step).then(take_memory).flatten();
+            let step = if credit.is_some() { step } else { own_end.clamp(step.start, step.end)..step.end };
+            let fetched = self.fetch(part, step.clone(), call, memory)?.parts;
+            let meets_end = (length_of(&fetched) as u64) < step.end - step.start;
+            if credit.is_some() {
+                reader.add(step, fetched, credit);
+            }
+            if meets_end {
+                break;
             }
         }
         Ok(())

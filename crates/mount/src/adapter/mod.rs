@@ -8,14 +8,18 @@ mod admission;
 mod allocate;
 mod attributes;
 mod copy;
+mod deleted;
 mod immutable;
 mod inherited;
 mod joined_reads;
 mod joined_writes;
 mod lock_holders;
+mod links;
+mod lock_ranges;
 mod locks;
 mod moves;
 mod names;
+mod old_names;
 mod open;
 mod own_files;
 mod owners;
@@ -45,6 +49,8 @@ use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
 
+use self::deleted::DeletedDirectories;
+use self::links::LinkedNames;
 use self::moves::Mover;
 use self::own_files::OwnFiles;
 use self::parents::LastDirectories;
@@ -66,6 +72,7 @@ use crate::kernel::kept_pages::{Check, KeptPages};
 use crate::kernel::lease_waits::LeaseWaits;
 use crate::kernel::lookup_runs::LookupRuns;
 use crate::kernel::nodes::Nodes;
+use crate::kernel::own_renames::OwnRenames;
 use crate::kernel::read_buffers::DirectRead;
 use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
@@ -90,6 +97,9 @@ pub struct Adapter {
     windows: ReadAheadWindows,
     approvals: Approvals,
     retries: Retries,
+    linked_names: LinkedNames,
+    own_renames: OwnRenames,
+    deleted_directories: DeletedDirectories,
     lookup_runs: LookupRuns,
     permits: Permits,
     inspections: Inspections,
@@ -161,6 +171,9 @@ impl Adapter {
             windows: ReadAheadWindows::restore(read_ahead, &records)?,
             approvals: Approvals::restore(&records)?,
             retries: Retries::default(),
+            linked_names: LinkedNames::default(),
+            own_renames: OwnRenames::default(),
+            deleted_directories: DeletedDirectories::default(),
             lookup_runs: LookupRuns::default(),
             permits: Permits::default(),
             inspections: Inspections::default(),
@@ -314,6 +327,12 @@ impl Adapter {
         }))
     }
 
+    /// Call before any request is refused with `errno`. Returns the error to send.
+    pub fn prepare_refusal(&self, request: InHeader, errno: Errno, may_wait: &dyn Fn() -> bool) -> Errno {
+        self.sizes.keep_lock_from_limited_appends(request, may_wait);
+        self.deleted_directories.translate(request.node, errno)
+    }
+
     /// Waits until a change that a dead process was serving can no longer take effect, so that it cannot overtake what
     /// its caller does after the error.
     pub fn fence_inherited(&self, Request { header, mut arguments }: Request) -> Result<()> {
@@ -332,6 +351,7 @@ impl Adapter {
         let inode = self.nodes.inode(node);
         self.files.forget(node, lookups);
         self.windows.forget(node);
+        self.deleted_directories.forget(node);
         self.leftovers.release_handles(inode);
     }
 
@@ -340,7 +360,11 @@ impl Adapter {
         let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
         self.check_parent(node, header)?;
         let found =
-            if flags & GETATTR_FH == 0 { self.sizes.stat(node)? } else { self.sizes.seek(node, header)? };
+            if flags & GETATTR_FH == 0 { self.sizes.stat(node) } else { self.sizes.seek(node, header) };
+        let found = match found {
+            Err(Errno::STALE) if !was_just_found => return self.getattr_of_deleted(node, header),
+            found => found?,
+        };
         let parent = if was_just_found { None } else { self.correct_parent(node, header, &found)? };
         // A request that names a handle is for the size alone.
         if flags & GETATTR_FH == 0 {
@@ -394,9 +418,13 @@ impl Adapter {
             }
             opcode::RELEASE | opcode::RELEASEDIR => self.release(node, Handle(arguments.take()?)).map(encode),
 
-            opcode::GETLK => self.test_lock(arguments.take()?).map(encode),
-            opcode::SETLK => self.lock(node, header.pid, arguments.take()?).map(encode),
-            opcode::SETLKW => self.await_lock(node, header.pid, arguments.take()?).map(encode),
+            opcode::GETLK => self.test_lock(self.with_true_range(header, arguments.take()?)?).map(encode),
+            opcode::SETLK => {
+                self.lock(node, header.pid, self.with_true_range(header, arguments.take()?)?).map(encode)
+            }
+            opcode::SETLKW => self
+                .await_lock(node, header.pid, self.with_true_range(header, arguments.take()?)?)
+                .map(encode),
             opcode::IOCTL => self.ioctl(header, arguments),
             // The kernel falls back on something else, and does not ask again.
             _ => Err(Errno::NOSYS),

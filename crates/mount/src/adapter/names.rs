@@ -1,5 +1,7 @@
 //! Directories and their entries.
 
+use std::time::Instant;
+
 use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, RenameMode};
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
@@ -44,21 +46,23 @@ impl Adapter {
         if let Some(reply) = self.lookup_for_move(header, parent, name)? {
             return Ok(reply);
         }
-        let reply = self.entry(header, parent, name, |dentry| {
-            let found = self.find(header, dentry);
-            self.approvals.note_lookup(dentry, found.as_ref().ok());
-            let is_last_link = |found: &Attributes| found.links == 1 && self.client.is_open(found.inode);
-            self.approvals.note_links(dentry, found.as_ref().is_ok_and(is_last_link));
-            let found = found?;
-            self.note_symlink(header.pid, &found);
-            Ok(found)
-        });
-        match reply {
-            Err(Errno::NOENT) if self.client.is_immutable(InodeId(header.node)) => {
-                Ok(immutable::absent_reply())
-            }
-            reply => reply,
+        let (dentry, began) = (&self.nodes.dentry(parent, name), Instant::now());
+        let found = self.find(header, dentry);
+        self.approvals.note_lookup(dentry, found.as_ref().ok());
+        let is_last_link = |found: &Attributes| found.links == 1 && self.client.is_open(found.inode);
+        self.approvals.note_links(dentry, found.as_ref().is_ok_and(is_last_link));
+        if let Some(reply) = self.lookup_of_old_name(header, dentry, began, found.as_ref().ok())? {
+            return Ok(reply);
         }
+        let found = match found.errno() {
+            Err(Errno::NOENT) if self.client.is_immutable(dentry.parent) => {
+                return Ok(immutable::absent_reply());
+            }
+            found => found?,
+        };
+        self.note_symlink(header.pid, &found);
+        self.correct_links(dentry, &found);
+        Ok(self.reply_with_entry(header, dentry, found))
     }
 
     fn find(&self, header: InHeader, dentry: &Dentry) -> catena_client::Result<Attributes> {
@@ -213,6 +217,7 @@ impl Adapter {
     pub(super) fn remove(&self, header: InHeader, parent: u64, name: &[u8], directory: bool) -> Result<()> {
         let dentry = self.nodes.dentry(parent, name);
         let removed = self.client.last_found(dentry.parent, name);
+        self.doubt_links(&dentry);
         self.approvals
             .request(header, &[&dentry], |by| self.client.remove_as(by, dentry.parent, name, directory))?;
         removed.into_iter().for_each(|removed| self.nodes.note_removal(removed, &dentry));
@@ -234,8 +239,17 @@ impl Adapter {
         };
         let (from, to) =
             (self.nodes.dentry(parent, names.name()?), self.nodes.dentry(request.new_parent, names.name()?));
-        let find =
-            |dentry: &Dentry| self.client.lookup(dentry.parent, &dentry.name).ok().map(|found| found.inode);
+        let mut directories = Vec::new();
+        let mut find = |dentry| {
+            let Dentry { parent, name, .. }: &Dentry = dentry;
+            let found = self.client.lookup(*parent, name).ok()?;
+            let is_moved = |&node: &u64| {
+                found.kind == Kind::Directory && self.nodes.first_dentry(node).as_ref() == Some(dentry)
+            };
+            directories
+                .extend(self.nodes.all(found.inode).into_iter().find(is_moved).map(|node| (dentry, node)));
+            Some(found.inode)
+        };
         let moved = find(&from);
         let other = if mode == RenameMode::Exchange {
             find(&to)
@@ -245,13 +259,17 @@ impl Adapter {
         let published = [moved, other.filter(|_| mode == RenameMode::Exchange)];
         published.into_iter().flatten().for_each(|inode| self.write_back_stores(inode));
         let rename = |by| self.client.rename_as(by, (from.parent, &from.name), (to.parent, &to.name), mode);
-        self.approvals.request(header, &[&from, &to], rename)?;
-        match other {
-            Some(other) if mode == RenameMode::Exchange => self.nodes.note_move(other, &to, &from),
-            Some(other) => self.nodes.note_removal(other, &to),
-            None => {}
-        }
-        moved.into_iter().for_each(|moved| self.nodes.note_move(moved, &from, &to));
+        self.doubt_links(&to);
+        self.own_renames.run(&directories, || {
+            self.approvals.request(header, &[&from, &to], rename)?;
+            match other {
+                Some(other) if mode == RenameMode::Exchange => self.nodes.note_move(other, &to, &from),
+                Some(other) => self.nodes.note_removal(other, &to),
+                None => {}
+            }
+            moved.into_iter().for_each(|moved| self.nodes.note_move(moved, &from, &to));
+            Result::Ok(())
+        })?;
         Ok(Vec::new())
     }
 

@@ -309,6 +309,29 @@ pub fn arguments(thread: u32, number: libc::c_long) -> Option<[u64; 6]> {
     (call.number == number).then_some(call.arguments)
 }
 
+/// Whether any thread but `except` has a limit on file sizes, and waits for a lock in a write to a FUSE file. This visits all processes.
+pub fn is_limited_writer_blocked(except: u32) -> bool {
+    let ids_in = |path: PathBuf| {
+        let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok())
+    };
+    let is_limited = |&process: &u32| {
+        let limits = read_whole(process, "limits").unwrap_or_default();
+        limits
+            .lines()
+            .filter_map(|line| line.strip_prefix("Max file size"))
+            .any(|it| !it.trim_start().starts_with("unlimited"))
+    };
+    let is_blocked = |thread| {
+        thread != except
+            && waiting_function(thread)
+                .is_ok_and(|it| it.starts_with("fuse_") && (it.contains("write") || it.contains("lock")))
+    };
+    ids_in("/proc".into())
+        .filter(is_limited)
+        .any(|process| ids_in(directory(process).join("task")).any(is_blocked))
+}
+
 /// Whether the thread is seen to have its process to itself.
 pub fn is_only_thread(thread: u32) -> bool {
     std::fs::read_dir(directory(thread).join("task")).is_ok_and(|threads| threads.take(2).count() == 1)

@@ -24,6 +24,8 @@ pub struct KernelFile {
     pub zeroing_request: Option<u64>,
     /// The owner, the group and the mode at the last lookup. Only a predecessor release reads them, after a rollback.
     pub access: (u32, u32, u16),
+    /// This host has removed a name of the file since the kernel's count of its links was last set.
+    pub may_miscount_links: bool,
     pub has_pages: bool,
     /// The file's size when a page was last read.
     pub paged_size: u64,
@@ -75,6 +77,11 @@ fn unless_ended<'de, D: Deserializer<'de>, T: Deserialize<'de>>(rest: D) -> Resu
 impl KernelFile {
     pub fn new(size: u64) -> Box<Self> {
         Box::new(Self { size: RememberedSize::exactly(size), ..Self::default() })
+    }
+
+    /// Whether the kernel must ignore a reply to a `stat` or a lookup that has this size.
+    pub fn must_void(&self, size: u64) -> bool {
+        self.may_miscount_links || self.size.must_void(size, self.has_pages)
     }
 
     /// The files that earlier processes saved, by node.

@@ -64,18 +64,25 @@ pub struct StepReader {
     /// What has yet to be fetched. It is empty once the end of the file has been met.
     unfetched: Range<u64>,
     ahead: Vec<Bytes>,
-    /// Where the first fetch ends, if that is past its part's last chunk, and the memory for keeping those bytes.
-    first_step: Option<(u64, Credit)>,
+    /// The memory for the bytes that were [fetched early](Self::add).
+    credits: Vec<Credit>,
 }
 
 impl StepReader {
     pub fn new(call: Range<u64>) -> Self {
-        Self { cut: None, unfetched: call, ahead: Vec::new(), first_step: None }
+        Self { cut: None, unfetched: call, ahead: Vec::new(), credits: Vec::new() }
     }
 
-    /// Has the first fetch go on to `end`, where a chunk or the call ends.
-    pub fn fetch_at_once(&mut self, end: u64, credit: Credit) {
-        self.first_step = Some((end, credit));
+    pub fn is_next(&self, step: &Range<u64>) -> bool {
+        step.start == self.unfetched.start
+    }
+
+    /// Keeps the bytes of the next step until they are taken.
+    pub fn add(&mut self, step: Range<u64>, fetched: Vec<Bytes>, credit: Option<Credit>) {
+        let is_whole = length_of(&fetched) as u64 == step.end - step.start;
+        self.unfetched.start = if is_whole { step.end } else { self.unfetched.end };
+        self.ahead.extend(fetched);
+        self.credits.extend(credit);
     }
 
     /// The next `length` bytes, or fewer at the end. `fetch` is asked at most once.
@@ -90,12 +97,8 @@ impl StepReader {
                 .saturating_add(missing)
                 .checked_next_multiple_of(CHUNK)
                 .unwrap_or(u64::MAX)
-                .max(self.first_step.as_ref().map_or(0, |&(end, _)| end))
                 .min(self.unfetched.end);
-            let fetched = fetch(start..end)?;
-            self.unfetched.start =
-                if length_of(&fetched) as u64 == end - start { end } else { self.unfetched.end };
-            self.ahead.extend(fetched);
+            self.add(start..end, fetch(start..end)?, None);
         }
         Ok(take_front(&mut self.ahead, length))
     }

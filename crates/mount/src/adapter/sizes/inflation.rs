@@ -5,7 +5,8 @@
 //! Any descriptor that can write can append. So three rules keep that size from programs:
 //!
 //! 1. The mount holds the inode lock of each such file for as long as its size is inflated.
-//! 2. A program's call that had the lock first [lowers](Sizes::deflate) the size before it is answered.
+//! 2. A program's call that had the lock first [lowers](Sizes::deflate) the size before it is answered. If it is killed, it
+//!    [keeps the lock](Sizes::keep_lock_from_limited_appends) from any process that the inflated size could kill.
 //! 3. An append that comes at that size all the same is [refused](Adapter::refuse_inflated_append), if it would set the position.
 
 use std::collections::HashMap;
@@ -13,11 +14,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use catena_client::InodeId;
+use catena_client::{InodeId, Interrupt};
 use rustix::io::Result;
 
 use super::{BRIEF_WAIT, InodeLock, Sizes, pause_for};
 use crate::adapter::{AMBIGUOUS, Adapter, ToErrno};
+use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::own_calls::remembered_size;
 use crate::kernel::file::INFLATED_SIZE;
@@ -86,6 +88,27 @@ impl Sizes {
             }
         });
         holder
+    }
+
+    /// Call before a request is refused. Its caller may have the inode lock, for which an append may be waiting ahead of the mount.
+    /// Under `RLIMIT_FSIZE` the kernel would give that append `SIGXFSZ`, so this then waits until the host is back.
+    pub fn keep_lock_from_limited_appends(self: &Arc<Self>, request: InHeader, may_wait: &dyn Fn() -> bool) {
+        let (node, inode) = (request.node, self.inode(request.node));
+        let is_exposed = || self.look(node, |it| it.high() >= INFLATED_SIZE && !it.is_held());
+        if matches!(request.opcode, opcode::READ | opcode::OPEN | opcode::SETLK | opcode::SETLKW)
+            || !is_exposed()
+            || !self.client.is_open_for_writing(inode)
+            || !caller::is_limited_writer_blocked(request.pid)
+        {
+            return;
+        }
+        while self.client.may_miss_sizes(inode) && is_exposed() {
+            if !may_wait() || self.is_quiescing.load(Relaxed) {
+                return;
+            }
+            std::thread::sleep(BRIEF_WAIT);
+        }
+        Interrupt::default().guard(|| self.deflate(node, None));
     }
 
     /// Whether the size is inflated, although this host is back.

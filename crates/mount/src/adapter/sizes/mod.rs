@@ -164,7 +164,7 @@ impl Sizes {
 
     /// Call last before `size` is sent in the reply to a `GETATTR`.
     pub fn void_unless_same(&self, node: u64, size: u64) {
-        if self.files.look(node, |file| file.size.must_void(size, file.has_pages)) == Some(true) {
+        if self.files.look(node, |file| file.must_void(size)) == Some(true) {
             self.device.drop_attributes(node);
         }
     }

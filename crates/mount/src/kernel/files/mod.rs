@@ -54,7 +54,7 @@ impl Files {
         let (mut table, node) = (self.table.lock(), self.nodes.select_node(found, dentry));
         let file = table.entry(node).or_insert_with(|| KernelFile::new(found.size));
         (found.size, file.access) = (file.size.low(), (found.uid, found.gid, found.permissions & 0o777));
-        if file.size.must_void(found.size, file.has_pages) {
+        if file.must_void(found.size) {
             self.device.drop_attributes(node);
         }
         file.save(node, &self.records);
