@@ -13,7 +13,7 @@
 **What is left.** If a negative start reaches back further than the remembered size, the kernel gives `EINVAL` and sends no request: `flock64_to_posix_lock` in `fs/locks.c` adds `i_size_read`, and refuses a sum below zero.
 The kernel's range also stands for a 32-bit program, and for a caller whose memory does not arrive in time.
 
-**Cost.** LOCKCOST
+**Cost.** Each `fcntl` lock, unlock and test inspects its caller, which takes a thread and three reads of `/proc`.
 
 **Test.** `test_two_hosts_cannot_both_lock_the_bytes_after_the_end_of_a_log` in `testing/regressions/test_kernels_own_answers.py`.
 `test_a_writer_can_lock_the_last_bytes_that_another_host_has_appended` there is expected to fail.

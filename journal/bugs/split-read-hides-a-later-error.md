@@ -11,7 +11,7 @@
 **Fix.** The mount reads all of a call at its first part, whose error reaches the caller. The bytes wait in memory for their parts, in up to half of `--call-memory-mib`. Those that do not fit are read twice.
 So a read is short only if bytes that were readable when it began are lost during the call.
 
-**Cost.** COST
+**Cost.** On a lab with no host cache, reads of 64 MiB fell from about 2.4 to 1.7 GiB/s, and reads of 512 MiB from 2.3 to 1.4. Reads of 16 MiB did not change. (That compares a release build with a development build.)
 Any request that may be a part costs a look at its caller, even if it ends with a chunk, or is of a snapshot.
 
 **Test.** `test_a_split_read_that_reaches_a_corrupt_chunk_gives_eio` and `test_a_read_that_is_too_long_to_keep_gives_eio_for_its_last_chunk` in `testing/regressions/test_split_reads.py`.

@@ -304,8 +304,8 @@ def test_a_long_append_through_a_reused_entry_that_the_quota_refuses_leaves_noth
 
 
 def append_beside_a_long_write(lab: Lab, offset: int) -> tuple[Call, Call]:
-    """The write waits for the end of its buffer, which `mount-2` has. It begins past the end of the file, so the
-    record survives in either order of the two calls."""
+    """The write waits for the end of its buffer, which `mount-2` has. It begins past the end of the file,
+    so the record survives in either order of the two calls."""
     lab.up(mounts=3)
     here, there, _ = lab.paths("log")
     writer, appender = (
