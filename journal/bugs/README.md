@@ -21,6 +21,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
 | [A failed write past the end of a file can appear after a `stat` has missed it](failed-extension-appears-after-a-stat.md) | wrong answer |
+| [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
 | [Killing a process can leave part of an overwrite that an io_uring worker was submitting](killed-ring-worker-tears-a-chunk.md) | wrong answer |
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
@@ -101,6 +102,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`restore table` undoes `abandon` and `drain`](table-restore-undoes-abandon-and-drain.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
 | [A truncated file is needlessly in doubt](truncated-file-is-needlessly-in-doubt.md) | broken promise |
+| [Files give `EIO` after two drives have lost writes, although the third has them all](two-old-copies-put-a-current-one-in-doubt.md) | broken promise |
 | [Two volumes preallocate the same room](two-volumes-preallocate-the-same-room.md) | broken promise |
 | [A volume that was started by mistake stops all backups](unused-volume-stops-backups.md) | broken promise |
 
