@@ -505,7 +505,6 @@ def test_a_stuck_unmount_delays_neither_the_last_flush_nor_a_second_signal(lab):
     expect(mount.has_ended(30), "the supervisor ignores a second signal")
 
 
-@known_issue("crash-without-managers-loses-locks")
 def test_a_lock_outlives_a_crash_while_the_managers_are_down(lab):
     lab.up()
     here, there = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("file"))

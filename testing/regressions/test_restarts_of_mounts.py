@@ -132,7 +132,6 @@ def test_a_server_whose_second_address_is_late_waits_for_it_or_is_restarted(lab:
         expect(is_restarted, f"the server exits with {status}, after which systemd leaves it down")
 
 
-@known_issue("crash-during-open-leaves-a-handle", sometimes=True)
 def test_a_crash_during_an_open_for_writing_does_not_leave_the_file_busy(lab: Lab) -> None:
     def keep_opening(seconds: float) -> None:
         end = time.monotonic() + seconds

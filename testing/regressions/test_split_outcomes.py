@@ -179,7 +179,7 @@ def test_a_split_append_that_cannot_be_found_stores_what_it_counts(lab: Lab, is_
         ("io_submit", os.O_APPEND),
         ("io_submit", 0),
         ("ring", os.O_APPEND),
-        pytest.param("ring", 0, marks=known_issue("killed-ring-worker-tears-a-chunk", sometimes=True)),
+        ("ring", 0),
     ],
 )
 def test_an_asynchronous_writer_that_is_killed_while_it_waits_for_its_buffer_leaves_nothing(

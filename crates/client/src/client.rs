@@ -406,15 +406,28 @@ impl Core {
     pub fn keep_alive(self: &Arc<Self>, session: &Arc<Session>) -> Result<()> {
         let managers = self.io.chunks.manager().clone();
         let keep_alive = KeepAlive::new(self.clone(), session.clone(), &self.endpoint, managers);
-        let core = self.clone();
+        if self.has_table() {
+            session.record_table();
+        } else {
+            let (core, session) = (self.clone(), session.clone());
+            spawn("table", move || core.await_table(&session))?;
+        }
+        // Other hosts may have to wait for a session that has joined and cannot write. Only a lock is worth that.
+        let has_locks = self.has_used_locks.load(SeqCst);
+        let (core, session) = (self.clone(), session.clone());
         spawn("session", move || {
-            core.await_table();
+            if !has_locks {
+                core.await_table(&session);
+            }
             keep_alive.run();
         })
     }
 
-    /// No session joins before this returns, so whoever has a lease can rely on the chain table.
-    fn await_table(&self) {
+    fn has_table(&self) -> bool {
+        self.io.chunks.wait_for_table(catena_chunk_client::Deadline::within(Duration::ZERO)).is_ok()
+    }
+
+    fn await_table(&self, session: &Session) {
         let mut has_warned = false;
         while let Err(error) = self.io.interruptibly(|deadline| self.io.chunks.wait_for_table(deadline))
             && !self.sessions.is_stopped()
@@ -424,6 +437,9 @@ impl Core {
                 tracing::error!("calls wait for the cluster: {error}");
             }
             std::thread::sleep(crate::interrupt::POLL_INTERVAL);
+        }
+        if self.has_table() {
+            session.record_table();
         }
     }
 

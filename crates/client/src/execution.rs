@@ -61,8 +61,12 @@ impl State {
 impl Client {
     /// Opens a program. Fails with `ETXTBSY` if any client has it open for writing. Until the handle is released, so does
     /// every attempt to write or truncate it. A client that may only read the volume has no such claim.
-    pub fn open_to_execute(&self, inode: InodeId) -> Result<Handle> {
-        let handle = self.core.open(self.core.inode(inode)?, Kind::File, OpenOptions::default())?;
+    pub fn open_to_execute(&self, inode: InodeId, request: Option<u64>) -> Result<Handle> {
+        let handle = self.core.open(
+            self.core.inode(inode)?,
+            Kind::File,
+            OpenOptions { request, ..OpenOptions::default() },
+        )?;
         let outcome = self.core.handles.get(handle).and_then(|file| self.core.become_executor(&file));
         outcome.map(|()| handle).inspect_err(|_| drop(self.release(handle)))
     }

@@ -7,7 +7,7 @@ use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
 
 use catena_types::{InodeId, Moment};
@@ -21,6 +21,7 @@ use crate::{Client, Error, Handle, Result, interrupt};
 
 /// How many callers keep asking for the same lock at once.
 const MAX_ASKERS: usize = 16;
+const POLLS_PER_INTERVAL: u32 = 256;
 
 impl Client {
     /// Takes, changes or drops a lock. A conflict is `EAGAIN`, unless the caller will `wait`.
@@ -293,7 +294,12 @@ impl<'a> Turn<'a> {
                 return Ok(Some(Self { inode, wanted }));
             }
             drop(state);
-            std::thread::sleep(interrupt::POLL_INTERVAL);
+            // A long queue polls no more often in all than a short one, or it would keep the inode locked.
+            static SLEEPERS: AtomicU32 = AtomicU32::new(0);
+            std::thread::sleep(
+                interrupt::POLL_INTERVAL * (1 + SLEEPERS.fetch_add(1, SeqCst) / POLLS_PER_INTERVAL),
+            );
+            SLEEPERS.fetch_sub(1, SeqCst);
         }
     }
 }

@@ -296,6 +296,9 @@ impl Workers {
         self.gate.begin_serving(slot);
         let request = slot.reclaim(&self.device)?;
         let _counted = self.adapter.sizes.queue.receive(request.header);
+        if matches!(request.header.opcode, opcode::OPEN | opcode::CREATE) {
+            self.adapter.client.undo_open(request.header.unique);
+        }
         let Some(bytes) = slot.repeatable_request() else {
             let header = request.header;
             self.fail_inherited(request);

@@ -13,7 +13,7 @@ pub const MIB: usize = 1 << 20;
 pub const CHUNK: usize = catena_types::CHUNK_BYTES as usize;
 pub const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: 0o644 };
 pub const WRITE: OpenOptions =
-    OpenOptions { write: true, truncate: false, exclusive: false, sync: false, append: false };
+    OpenOptions { write: true, truncate: false, exclusive: false, sync: false, append: false, request: None };
 pub const SKIP_SILENT_WITNESSES: &str = "meta=--unsafe-skip-silent-witnesses";
 
 pub struct Cluster(pub ScratchLab);

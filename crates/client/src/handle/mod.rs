@@ -34,6 +34,8 @@ pub struct OpenOptions {
     pub sync: bool,
     /// The handle is for appends. It counts as such from its first append in any case.
     pub append: bool,
+    /// The number by which a successor can [undo this open](crate::Client::undo_open).
+    pub request: Option<u64>,
 }
 
 impl OpenOptions {
@@ -46,6 +48,7 @@ impl OpenOptions {
             exclusive: flags.contains(OFlags::EXCL),
             sync: flags.intersects(OFlags::SYNC | OFlags::DSYNC),
             append: flags.contains(OFlags::APPEND),
+            request: None,
         }
     }
 }

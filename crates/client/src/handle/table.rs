@@ -16,7 +16,7 @@ use super::{Handle, OpenOptions};
 use crate::inode::{Guard, Inode, State};
 use crate::recovery::{
     Saved, SavedAppender, SavedError, SavedExecutor, SavedFollower, SavedHandle, SavedHandleLimit,
-    SavedKnownLoss, warn_if_unsaved,
+    SavedKnownLoss, SavedOpen, warn_if_unsaved,
 };
 use crate::{Error, Result};
 
@@ -36,6 +36,7 @@ pub(crate) struct OpenFile {
     appender: Mutex<Option<Saved<SavedAppender>>>,
     follower: Mutex<Option<Saved<SavedFollower>>>,
     executor: Mutex<Option<Saved<SavedExecutor>>>,
+    request: Mutex<Option<Saved<SavedOpen>>>,
     is_closing: AtomicBool,
     /// While it had no lock, it has looked for other users of the file, and may have found some. Its program will not rebuild the file.
     pub may_have_met_users: AtomicBool,
@@ -59,6 +60,7 @@ impl OpenFile {
             appender: Mutex::default(),
             follower: Mutex::default(),
             executor: Mutex::default(),
+            request: Mutex::default(),
             is_closing: AtomicBool::new(false),
             may_have_met_users: AtomicBool::new(is_inherited),
             first_write_error: saved
@@ -216,7 +218,11 @@ impl HandleTable {
             first_write_error: None,
             last_cookie: None,
         };
-        Ok(self.add(OpenFile::new(inode, Saved::insert(&self.recovery, saved)?, false)))
+        // This comes first, so that no crash leaves a handle without it.
+        let save = |request| Saved::insert(&self.recovery, SavedOpen { handle: saved.number, request });
+        let request = Mutex::new(options.request.map(save).transpose()?);
+        Ok(self
+            .add(OpenFile { request, ..OpenFile::new(inode, Saved::insert(&self.recovery, saved)?, false) }))
     }
 
     /// Adds the open file that a record describes.
@@ -228,6 +234,18 @@ impl HandleTable {
         let handle = file.handle;
         self.open.write().insert(handle, Arc::new(file));
         handle
+    }
+
+    pub fn restore_open(&self, saved: Saved<SavedOpen>) {
+        if let Ok(file) = self.get(Handle(saved.handle)) {
+            *file.request.lock() = Some(saved);
+        }
+    }
+
+    pub fn opened_for(&self, request: u64) -> Vec<Handle> {
+        let is_meant =
+            |file: &&Arc<OpenFile>| file.request.lock().as_ref().is_some_and(|it| it.request == request);
+        self.open.read().values().filter(is_meant).map(|file| file.handle).collect()
     }
 
     /// Goes on numbering above the numbers that a predecessor had reserved.

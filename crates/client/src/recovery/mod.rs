@@ -5,8 +5,10 @@
 //! | Record | What the successor does with it |
 //! |---|---|
 //! | [`SavedSession`] | Takes over the volume's session, so that nobody waits for the old one to expire. |
+//! | [`SavedMetas`] | Joins although no manager answers, so that it keeps its locks. |
 //! | [`SavedEra`] | Fails the handles that are open for writing, if the volume has been restored meanwhile. |
 //! | [`SavedHandle`], [`SavedHandleLimit`] | Serves the same handles, claims their files, and reuses no number. |
+//! | [`SavedOpen`] | Releases that handle, if the request was never answered. |
 //! | [`SavedAppender`] | Claims the file as an appender. |
 //! | [`SavedFollower`] | Goes on following the size of that handle's file. |
 //! | [`SavedExecutor`] | Goes on keeping writers from that running program. |
@@ -44,6 +46,15 @@ impl Client {
         self.core.handles.list()
     }
 
+    /// For an open that a predecessor never answered. Releases the handle that it has made for that [request](OpenOptions::request), if any.
+    pub fn undo_open(&self, request: u64) {
+        for handle in self.core.handles.opened_for(request) {
+            self.announce_release(handle);
+            let client = self.clone();
+            self.core.tasks.run(move || drop(client.release(handle)));
+        }
+    }
+
     /// Waits until meta has ended the predecessor's session on the inode's volume. A rename or another change that the
     /// predecessor had sent has then taken effect, or never will.
     pub fn await_takeover(&self, inode: InodeId) -> Result<()> {
@@ -76,10 +87,12 @@ impl Core {
     /// files and the locks as soon as it joins.
     pub fn recover(self: &Arc<Self>) -> Result<()> {
         let mut eras = Saved::<SavedEra>::inherit(&self.recovery)?;
+        let mut metas = Saved::<SavedMetas>::inherit(&self.recovery)?;
         for saved in Saved::<SavedSession>::inherit(&self.recovery)? {
             let era = eras.extract_if(.., |era| era.volume == saved.volume).next();
             let mut identity = Identity::succeeding(&self.recovery, saved, self.is_mount);
             identity.era = era;
+            identity.metas = metas.extract_if(.., |metas| metas.volume == identity.volume.0).last();
             self.sessions.get_or_start(identity.volume, || Ok(Session::new(identity).into()))?;
         }
         Saved::inherit(&self.recovery)?.into_iter().for_each(|limit| self.handles.restore_limit(limit));
@@ -93,6 +106,7 @@ impl Core {
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_follower(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_known_loss(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_executor(saved));
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_open(saved));
         self.restore_locks()?;
         self.sessions.all().iter().try_for_each(|session| self.keep_alive(session))
     }

@@ -23,6 +23,13 @@ pub(crate) struct SavedSession {
     pub clients: Vec<ClientId>,
 }
 
+/// The addresses of a volume's meta servers.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedMetas {
+    pub volume: u16,
+    pub addresses: Vec<std::net::SocketAddr>,
+}
+
 /// The era that a volume was in when its files were opened.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SavedEra {
@@ -102,6 +109,13 @@ pub(crate) struct SavedLostLock {
     pub was_exclusive: bool,
 }
 
+/// The request for which a handle was opened.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedOpen {
+    pub handle: u64,
+    pub request: u64,
+}
+
 /// What is known of a lock holder.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum LockFact {
@@ -163,6 +177,14 @@ impl Value for SavedSharer {
 
 impl Value for SavedLostLock {
     const KIND: Kind = Kind(76);
+}
+
+impl Value for SavedOpen {
+    const KIND: Kind = Kind(77);
+}
+
+impl Value for SavedMetas {
+    const KIND: Kind = Kind(78);
 }
 
 impl Value for SavedEra {
@@ -318,6 +340,9 @@ mod tests {
         check(file, Kind(4), &[0, 9, 1, 3, 2, 1, 1, 10, 1, b'e', 1, 56, 1, b'e']);
         check(SavedSharer { inode, is_flock: true, owner: 6 }, Kind(75), &[0, 9, 1, 6]);
         check(SavedLostLock { handle: 7, was_exclusive: true }, Kind(76), &[0, 7, 1]);
+        check(SavedOpen { handle: 7, request: 8 }, Kind(77), &[0, 7, 8]);
+        let addresses = vec![([10, 0, 0, 1], 80).into()];
+        check(SavedMetas { volume: 3, addresses }, Kind(78), &[0, 3, 1, 0, 10, 0, 0, 1, 80]);
         let lock = |fact| SavedLock { inode, is_flock: true, owner: 6, fact };
         check(lock(LockFact::Requested { handle: 7 }), Kind(5), &[0, 9, 1, 6, 0, 7]);
         check(lock(LockFact::Held { handle: 7, start: 2, end: 3 }), Kind(5), &[0, 9, 1, 6, 1, 7, 2, 3]);

@@ -31,7 +31,8 @@ struct Known {
 
 impl Discovery {
     pub fn new(volume: VolumeId, servers: [LeaderClient<Meta>; 2]) -> Self {
-        Self { servers, known: Mutex::new(Known { volume, seen: BTreeMap::new() }) }
+        let seen = servers[0].addresses().into_iter().map(|address| (address, Moment::now())).collect();
+        Self { servers, known: Mutex::new(Known { volume, seen }) }
     }
 
     /// Changes nothing unless a manager answers.

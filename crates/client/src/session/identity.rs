@@ -6,11 +6,13 @@
 //! A failure to save costs time and no wrong answer: the unnamed session expires, and the successor's join reports that
 //! its locks are lost.
 
+use std::net::SocketAddr;
+
 use catena_recovery::RecoveryTable;
 use catena_types::{ClientId, Era};
 use catena_wire::meta::{MAX_PREDECESSORS, MOUNT_BIT, VolumeId};
 
-use crate::recovery::{Saved, SavedEra, SavedSession, warn_if_unsaved};
+use crate::recovery::{Saved, SavedEra, SavedMetas, SavedSession, warn_if_unsaved};
 
 /// One session's identity, and its record in the recovery table.
 pub(crate) struct Identity {
@@ -25,6 +27,7 @@ pub(crate) struct Identity {
     saved: Option<Saved<SavedSession>>,
     /// The volume's era at the last join.
     pub era: Option<Saved<SavedEra>>,
+    pub metas: Option<Saved<SavedMetas>>,
 }
 
 impl Identity {
@@ -55,6 +58,7 @@ impl Identity {
             recovery: recovery.clone(),
             saved,
             era: None,
+            metas: None,
         };
         identity.renew();
         identity
@@ -73,6 +77,11 @@ impl Identity {
         warn_if_unsaved(Saved::set(&mut self.era, &self.recovery, SavedEra { volume: self.volume.0, era }));
         self.has_taken_over = true;
         self.save();
+    }
+
+    pub fn record_metas(&mut self, addresses: Vec<SocketAddr>) {
+        let metas = SavedMetas { volume: self.volume.0, addresses };
+        warn_if_unsaved(Saved::set(&mut self.metas, &self.recovery, metas));
     }
 
     fn save(&mut self) {

@@ -76,7 +76,8 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         endpoint: &Endpoint,
         managers: LeaderClient<Manager>,
     ) -> Self {
-        let [servers, callers] = [(); 2].map(|()| LeaderClient::new(endpoint, &[]));
+        let known = session.identity.lock().metas.as_ref().map_or(Vec::new(), |it| it.addresses.clone());
+        let [servers, callers] = [(); 2].map(|()| LeaderClient::new(endpoint, &known));
         let client = session.identity.lock().client;
         let discovery = Discovery::new(session.volume, [servers.clone(), callers.clone()]).into();
         Self {
@@ -104,6 +105,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
                 break;
             }
             self.discover();
+            self.session.identity.lock().record_metas(self.servers.addresses());
             let outcome = match step {
                 Step::Join(floor) => self.join(floor),
                 Step::Poll(joined) => self.poll(joined),

@@ -13,7 +13,7 @@ mod table;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use catena_types::{ClientId, Moment};
@@ -43,6 +43,8 @@ pub(crate) struct Session {
     /// Only the keep-alive thread uses it. It is kept here so that its record outlasts that thread.
     identity: Mutex<Identity>,
     link: watch::Sender<Link>,
+    /// The client has the whole chain table. A successor joins without it, so as to keep its locks.
+    has_table: AtomicBool,
     /// When the lease ends, in nanoseconds of [`Moment`]. After a join it is raised only once every lost lease has been
     /// dropped.
     valid_until: AtomicU64,
@@ -100,6 +102,7 @@ impl Session {
             volume: identity.volume,
             identity: Mutex::new(identity),
             link: watch::Sender::new(Link::Searching),
+            has_table: AtomicBool::new(false),
             valid_until: AtomicU64::new(0),
             created: Moment::now(),
             expired_at: AtomicU64::new(0),
@@ -149,6 +152,23 @@ impl Session {
             self.check_alive()?;
             interrupt::check()?;
             std::thread::sleep(RETRY_PAUSE);
+        }
+        Ok(())
+    }
+
+    pub fn record_table(&self) {
+        self.has_table.store(true, Ordering::Release);
+    }
+
+    pub fn wait_for_table(&self) -> Result<()> {
+        runtime().block_on(self.await_table())
+    }
+
+    async fn await_table(&self) -> Result<()> {
+        while !self.has_table.load(Ordering::Acquire) {
+            self.check_alive()?;
+            interrupt::check()?;
+            sleep(RETRY_PAUSE).await;
         }
         Ok(())
     }
@@ -260,6 +280,7 @@ impl Session {
     /// Asks the leader something that needs no session.
     pub fn ask(&self, request: &Request) -> Result<Reply> {
         runtime().block_on(async {
+            self.await_table().await?;
             let mut links = self.link.subscribe();
             loop {
                 let joined = await_leader(&mut links, true).await?;
@@ -302,6 +323,9 @@ impl Session {
         check: impl Fn() -> Result<()>,
         accept: impl Fn(&Reply) -> bool,
     ) -> Result<Reply> {
+        if needs_table(&call.operation) {
+            self.await_table().await?;
+        }
         let (changes_nothing, may_interrupt) =
             (changes_nothing(&call.operation), may_interrupt(&call.operation));
         let mut links = self.link.subscribe();
@@ -352,6 +376,24 @@ fn unsent_call(ticket: &Ticket, releases: Vec<Release>, operation: Operation) ->
         operation,
         withdraw: false,
     }
+}
+
+/// A writer relies on the chain table to place its chunks. The calls that answer meta's notices must not wait for the table, because other
+/// hosts wait for them.
+fn needs_table(operation: &Operation) -> bool {
+    use Operation::*;
+    use meta::Want::{Name, Read, Status, StatusIfHeard};
+    !matches!(
+        operation,
+        Release
+            | Lock { .. }
+            | TestLock { .. }
+            | ConfirmLocks { .. }
+            | ConfirmSize { .. }
+            | ReportSize { .. }
+            | ReportOpens { .. }
+            | Acquire { want: Name | Read | Status | StatusIfHeard, .. }
+    )
 }
 
 /// Whether the call makes the change that a program has asked for, rather than finish one or manage a lease.

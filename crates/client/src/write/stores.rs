@@ -151,6 +151,8 @@ impl Core {
     }
 
     pub fn report_mapping(&self, inode: &Inode, report: MappingReport) -> Result<()> {
+        // The level comes with the table.
+        inode.session.wait_for_table()?;
         if self.io.chunks.format_level().allows(Feature::LockedMappings) {
             inode.session.call(Operation::ReportMapping { inode: inode.id, report })?;
         }

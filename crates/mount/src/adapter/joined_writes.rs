@@ -155,7 +155,7 @@ impl<'work> Joining<'work> {
     }
 
     fn is_killed(&self) -> bool {
-        self.adapter.split.kills.is_killed(self.part.header.pid)
+        self.adapter.split.kills.is_writer_killed(self.part.header)
     }
 
     /// Serves a request that no unserved part precedes.

@@ -186,7 +186,7 @@ impl Adapter {
         request: CreateIn,
         name: &[u8],
     ) -> Result<Vec<u8>> {
-        let (dentry, options) = (self.nodes.dentry(parent, name), self.open_options(request.flags));
+        let (dentry, options) = (self.nodes.dentry(parent, name), self.open_options(header, request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
         let (mut attributes, open) = loop {
             match self.client.create(dentry.parent, name, creator(header, request.mode), only_new).errno() {

@@ -23,7 +23,7 @@ impl Adapter {
     /// Serves `OPEN`, which the kernel sends for an existing file after a lookup and a permission check.
     pub(super) fn open_found(&self, node: u64, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let inode = InodeId(header.node);
-        let open = self.open(inode, request)?;
+        let open = self.open(inode, header, request)?;
         let handle = Handle(open.handle);
         let follow = |()| if follows(request.flags) { self.sizes.follow(inode, handle) } else { Ok(()) };
         self.sizes.admit_open(node).and_then(follow).inspect_err(|_| drop(self.client.release(handle)))?;
@@ -32,10 +32,10 @@ impl Adapter {
         Ok(open)
     }
 
-    pub(super) fn open(&self, inode: InodeId, request: OpenIn) -> Result<OpenOut> {
+    fn open(&self, inode: InodeId, header: InHeader, request: OpenIn) -> Result<OpenOut> {
         let handle = match request.flags & FMODE_EXEC {
-            0 => self.client.open(inode, self.open_options(request.flags)).errno()?,
-            _ => self.client.open_to_execute(inode).errno()?,
+            0 => self.client.open(inode, self.open_options(header, request.flags)).errno()?,
+            _ => self.client.open_to_execute(inode, Some(header.unique)).errno()?,
         };
         if request.open_flags & abi::OPEN_KILL_SUIDGID != 0 {
             self.client
@@ -53,8 +53,14 @@ impl Adapter {
         Ok(open)
     }
 
-    pub(super) fn open_options(&self, flags: i32) -> OpenOptions {
-        OpenOptions::from_flags(if self.handles_to_sync.is_none() { flags } else { flags | libc::O_DSYNC })
+    pub(super) fn open_options(&self, header: InHeader, flags: i32) -> OpenOptions {
+        let options = OpenOptions::from_flags(if self.handles_to_sync.is_none() {
+            flags
+        } else {
+            flags | libc::O_DSYNC
+        });
+        // A reader's leftover handle is in nobody's way, so it needs no record.
+        OpenOptions { request: options.write.then_some(header.unique), ..options }
     }
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {

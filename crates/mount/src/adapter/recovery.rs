@@ -3,7 +3,7 @@
 //! | State | After a crash | After a planned handover |
 //! |---|---|---|
 //! | Nodes, their dentries and renamers; retried opens | Exact | Exact |
-//! | Lookup counts and handles | Too many, by the requests that were in flight: see [`Leftovers`] | Exact |
+//! | Lookup counts and readers' handles | Too many, by the requests that were in flight: see [`Leftovers`] | Exact |
 //! | A file's remembered size | An upper bound, until the kernel is asked | The same |
 //! | Pages | Dropped, as their leases are gone | Dropped |
 //! | Baselines | Hashes and recent copies, so an older page that another writer changed too cannot be merged | Hashes and copies |

@@ -422,7 +422,7 @@ pub fn position_in(thread: u32, descriptor: u32, inode: u64) -> Option<u64> {
 }
 
 /// A thread's name need not be UTF-8: the kernel cuts it at 15 bytes, even within a character.
-fn read_whole(thread: u32, file: &str) -> Option<String> {
+pub(super) fn read_whole(thread: u32, file: &str) -> Option<String> {
     Some(String::from_utf8_lossy(&std::fs::read(directory(thread).join(file)).ok()?).into())
 }
 

@@ -50,7 +50,7 @@ pub fn all() -> io::Result<Vec<u32>> {
     Ok(numbers_in("/proc")?.into_iter().filter_map(live).collect())
 }
 
-fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {
+pub(super) fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {
     let entries = std::fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
     Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
 }
