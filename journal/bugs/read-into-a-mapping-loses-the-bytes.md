@@ -19,7 +19,7 @@ and then fetches the page again (`FUSE_NOTIFY_RETRIEVE`). A read that outlasts t
 On a badly overloaded machine, `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` once reported a loss with `EIO`. It has not been reproduced. Reading the code shows one way to it.
 A write-back between the pin and the reply leaves the page clean, and only the caller marks it as modified again, when it next runs. Drops waited for the reply alone, so one could take the filled page from a caller that had no core.
 They now wait until that caller has run. In that test, the other host's reads also no longer drop anything.
-With asynchronous reads, that test still gave `EIO` in some runs on two overloaded cores. The cause has not been traced, and that case is not in the suite.
+With asynchronous reads, that test still gave `EIO` in some runs on two overloaded cores. The cause has not been traced.
 
 **Cost.** While files are being written through mappings, reads on that host can take an inspection each, which reads the caller's `/proc/PID/maps`. A drop can wait 5 s for a stalled asynchronous read.
 
@@ -27,10 +27,16 @@ With asynchronous reads, that test still gave `EIO` in some runs on two overload
 and `fuse_file_mmap` drops all pages at every `mmap`, with no request (`fs/fuse/file.c:2647`). Another host's write or writable mapping needs a drop too. Such a drop loses the bytes of:
 
 - an `O_DIRECT` read of another file system, of which the mount hears nothing;
-- an asynchronous read that is still pinning its buffer, and so has sent no request. The mount gets that request later and could refuse it, so **this case is open**.
+- an asynchronous read that is still pinning its buffer, and so has sent no request;
+- a read whose buffer cannot be found, since it is asynchronous or its caller cannot be inspected, if a write-back has left its pages clean.
+
+Refusing the last two was tried (52d0d4be), and undone: the mount cannot tell them from reads into ordinary memory, 86 of which gave `EINTR` in one run.
+Failing the next sync on that suspicion would fail ordinary stores in the same way. So the mount reports only a loss that it has seen.
+A [`write` on the same host](write-dropped-the-page-that-a-read-was-filling.md) is a case of its own.
 
 **Reporting the loss.** `splice` gives a pipe a reference to a cached page, which outlives the drop and shows what a read puts there later.
 When a write-back has an unchanged page, a thread of the mount opens the file through the mount point, and *keeps* that write-back's pages and the following ones in a pipe (`mount/src/kernel/kept_pages.rs`).
+It also keeps modified pages, for half as long, during its own drops and while a read is in progress whose buffer it cannot find.
 A kept page that has been dropped, and differs from its write-back, fails the next sync with `EIO`. The bytes are not put back: nothing says when they arrived, so they could replace a later write.
 
 Four threads filled 32 MiB with `O_DIRECT` reads of ext4, beside another host's reads. Without kept pages, 5 runs of 8 lost bytes in silence. With them none did, and 6 gave `EIO`.
@@ -47,12 +53,14 @@ Without `CAP_SYS_RESOURCE`, which the test machine lacks, a pipe of 32 MiB gave 
 The loss is still silent:
 
 - to loads and reads before the sync;
-- if the program had modified every page of the buffer since its last write-back, or the buffer lies between holes that it has punched inside pages;
+- if the program had modified every page of the buffer, and they are written back outside the mount's own drops while it has no request for the read, or can still inspect a caller that it later cannot;
+- if the buffer lies between holes that the program has punched inside pages;
 - beyond that share of the time, or once 32 MiB of later pages have been kept;
 - if the file has a lease, or the mount's process crashes before the sync, or is replaced before the read has ended;
 - before Linux 6.16.
 
 **Test.** The `test_a_read_into_a_mapping_*` cases in `testing/regressions/test_mapped_stores.py`. The `*_is_not_lost_in_silence` tests there show the report, and
 `test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_second_mmap` pins the kernel's part.
-`test_an_asynchronous_read_that_is_pinning_a_mapping_during_a_drop_is_not_lost_in_silence` is expected to fail.
+`test_a_direct_read_of_another_file_system_into_modified_pages_is_not_lost_in_silence` is expected to fail, and so at times is the asynchronous case of
+`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file`.
 `test_stores_to_a_page_that_was_written_back_fail_no_sync` and the two tests of file leases check for harm.

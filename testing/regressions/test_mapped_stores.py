@@ -9,13 +9,16 @@ import random
 import re
 import signal
 import struct
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from harness import (
     MIB,
     PAGE,
     AsyncIo,
+    Lab,
     Mapping,
     attempt,
     calls_in_progress,
@@ -35,6 +38,7 @@ from harness import (
 
 CURRENT_DIRECTORY, RENAME_EXCHANGE = -100, 2
 PUNCH_AND_KEEP_SIZE, MAP_FIXED = 3, 0x10
+CLONE_NEWNS, CLONE_NEWPID = 0x20000, 0x20000000
 
 
 def opened(path):
@@ -986,7 +990,128 @@ def test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_sec
     expect(array.load(0, MIB) == before, "the kernel has spared the pinned pages")
 
 
+@pytest.mark.parametrize("writers", [[0], [0, 1]], ids=["one host", "two hosts"])
+def test_a_read_into_a_page_that_others_write_is_not_lost_in_silence(lab: Lab, writers: list[int]) -> None:
+    skip_before_linux_6_16()
+    lab.up()
+    turns = range(1, 3000)
+    write_file(lab.path(1, "source"), b"".join(map(number, range(turns.stop))))
+    write_file(lab.path(0, "array"), b"." * 3 * PAGE)
+
+    def write(host: int) -> None:
+        descriptor = opened(lab.path(host, "array"))
+        while True:
+            attempt(os.pwrite, descriptor, b"w", PAGE + 64 * (host + 1))
+            time.sleep(random.uniform(0, 0.003))
+
+    for host in writers:
+        in_process(write, host)
+    source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
+    array, saved, end = Mapping(target, PAGE, PAGE), 0, time.monotonic() + 15
+    for turn in turns:
+        if saved and time.monotonic() > end:
+            break
+        if libc.pread(source, array.address, 8, 8 * turn) != 8:
+            assert ctypes.get_errno() == errno.EINTR
+            continue
+        time.sleep(random.uniform(0, 0.004))
+        if attempt(array.sync) is None:
+            found, saved = os.pread(target, 8, PAGE), saved + 1
+            expect(found == number(turn), f"read {turn} has been synced, and the file has {found}")
+        else:
+            array.unmap()
+            attempt(os.close, target)
+            target = opened(lab.path(0, "array"))
+            array = Mapping(target, PAGE, PAGE)
+    expect(saved > 0, "every read or its sync fails")
+
+
+def test_a_read_into_a_mapping_fails_no_sync_whatever_follows_it(lab: Lab) -> None:
+    lab.up()
+    size = 4 * PAGE
+    write_file(lab.path(1, "source"), b"s" * size)
+    source, (ours, theirs) = os.open(lab.path(0, "source"), os.O_RDONLY), map(opened, lab.paths("array"))
+    steps = [
+        lambda: None,
+        lambda: Mapping(ours, size).load(0, size),
+        lambda: os.pwrite(ours, b"w", PAGE),
+        lambda: os.pwrite(theirs, b"t", PAGE),
+        lambda: os.ftruncate(ours, 100),
+        lambda: os.ftruncate(theirs, 100),
+        lambda: checked(libc.fallocate(ours, PUNCH_AND_KEEP_SIZE, 100, 2 * PAGE)),
+    ]
+    for index, step in enumerate(steps):
+        os.pwrite(ours, bytes(size), 0)
+        array = Mapping(ours, size)
+        array.store(0, b"m")
+        array.sync()  # After a write-back, the mount inspects the next read.
+        assert read_into(source, array, 0, size, "visible") == size
+        step()
+        outcomes = [attempt(os.fsync, ours), attempt(os.pread, theirs, 100, 0)]
+        expect(outcomes == [None, b"s" * 100], f"after step {index}, fsync and a read give {outcomes}")
+        array.unmap()
+
+
+def fill_after_a_second_mapping(lab: Lab, point: Path, stored: bytes) -> None:
+    """The third mount stands for another file system, and answers once the pages have been dropped."""
+    write_file(lab.path(1, "source"), b"s" * MIB)
+    source, target = os.open(lab.path(2, "source"), os.O_RDONLY), opened(point / "array")
+    os.ftruncate(target, MIB)
+    array = Mapping(target, MIB)
+    array.load(0, MIB)
+    array.store(0, stored)
+    lab.do("pause", "mount-2")
+    read = in_thread(read_into, source, array, 0, MIB, "visible").settle()
+    Mapping(target, PAGE)
+    lab.do("resume", "mount-2")
+    assert read.result() == MIB
+    expect_the_bytes_or_an_error(lab, array)
+
+
+def test_a_read_into_a_mapping_is_not_lost_in_silence_in_a_pid_namespace(lab: Lab) -> None:
+    def as_first_process() -> None:
+        checked(libc.unshare(CLONE_NEWNS))
+        checked(libc.mount(b"proc", b"/proc", b"proc", 0, None))
+        # The lab would start it outside this namespace.
+        subprocess.Popen([lab.binary, "mount", *flags, "--cache-mib=64", point])
+        wait_until(point.is_mount, "the mount starts")
+        fill_after_a_second_mapping(lab, point, b"")
+
+    def enter() -> None:
+        checked(libc.unshare(CLONE_NEWPID))
+        in_process(as_first_process).result(150)
+
+    skip_before_linux_6_16()
+    lab.up(mounts=3)
+    flags = ["--managers", lab.flag("meta-0", "--managers"), "--credentials", lab.credentials("client")]
+    (point := lab.scratch / "point").mkdir()
+    in_process(enter).result(160)
+
+
 @known_issue("read-into-a-mapping-loses-the-bytes")
+def test_a_direct_read_of_another_file_system_into_modified_pages_is_not_lost_in_silence(lab: Lab) -> None:
+    lab.up(mounts=3)
+    fill_after_a_second_mapping(lab, lab.path(0), b"m" * MIB)
+
+
+def test_an_unseen_read_into_pages_that_are_synced_and_then_dropped_is_not_lost_in_silence(lab: Lab) -> None:
+    skip_before_linux_6_16()
+    lab.up(mounts=3)
+    write_file(lab.path(2, "source"), bytes(MIB))
+    source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
+    os.ftruncate(target, MIB)
+    array = Mapping(target, MIB)
+    array.store(0, b"m" * MIB)
+    # The read waits for the third host, which has yet to send these bytes.
+    os.pwrite(opened(lab.path(2, "source")), b"s" * MIB, 0)
+    lab.signal(signal.SIGSTOP, "mount-2")
+    read = in_thread(read_into, source, array, 0, MIB, "asynchronous").settle()
+    array.sync()
+    Mapping(target, PAGE)
+    lab.signal(signal.SIGCONT, "mount-2")
+    expect_the_bytes_or_an_error(lab, array if read.outcome() == MIB else None)
+
+
 def test_an_asynchronous_read_that_is_pinning_a_mapping_during_a_drop_is_not_lost_in_silence(lab):
     skip_before_linux_6_16()
     lab.up(mounts=3)
@@ -1052,8 +1177,17 @@ def test_stores_to_a_page_that_was_written_back_fail_no_sync(lab):
             array.unmap()
 
 
-def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab):
-    lab.up()
+@pytest.mark.parametrize(
+    "caller",
+    [
+        "visible",
+        pytest.param(
+            "asynchronous", marks=known_issue("read-into-a-mapping-loses-the-bytes", sometimes=True)
+        ),
+    ],
+)
+def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab, caller):
+    start_for(lab, caller)
     data, step, done = os.urandom(32 * MIB), MIB, lab.scratch / "done"
     write_file(lab.path(0, "source"), data)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
@@ -1067,7 +1201,10 @@ def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab):
     def fill():
         array = Mapping(target, len(data))
         for offset in range(0, len(data), step):
-            os.preadv(source, [(ctypes.c_char * step).from_address(array.address + offset)], offset)
+            if caller == "asynchronous":
+                read_into(source, array, offset, step, caller)
+            else:
+                os.preadv(source, [(ctypes.c_char * step).from_address(array.address + offset)], offset)
         array.sync()
 
     watcher, outcome = in_process(watch), in_process(fill).outcome(90)

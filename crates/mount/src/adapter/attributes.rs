@@ -111,6 +111,7 @@ impl Adapter {
             self.sizes.deflate(node, Some(&lock));
             (lock.keep_size(changed?), None)
         };
+        self.files.read_buffers.note_truncate(attributes.inode, attributes.size);
         self.kept_pages.note_truncate(attributes.inode, attributes.size);
         self.nodes.replace_owners(node, &attributes);
         Ok((attr_reply(attributes), lock.zeroing(keeper)))

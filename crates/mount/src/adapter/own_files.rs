@@ -66,6 +66,17 @@ struct OwnFile {
     done: Receiver<Result<usize>>,
     used_at: Instant,
     has_written_back: bool,
+    has_likely_pin: bool,
+}
+
+/// Whether a read has pinned the pages of a write-back.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Pin {
+    /// They are kept only if the file is open already.
+    Unsuspected,
+    /// Keeping them may take half of the [`BURST`], so that ordinary stores leave time for likely pins.
+    Possible,
+    Likely,
 }
 
 enum Job {
@@ -138,7 +149,16 @@ impl OwnFiles {
         std::thread::Builder::new().name("splice".into()).spawn(work).ok()?;
         // The pipe must stay open until the thread has its own descriptor for it.
         let _ = copied.recv();
-        Some(OwnFile { inode, node, pipe, wanted, done, used_at: Instant::now(), has_written_back: false })
+        Some(OwnFile {
+            inode,
+            node,
+            pipe,
+            wanted,
+            done,
+            used_at: Instant::now(),
+            has_written_back: false,
+            has_likely_pin: false,
+        })
     }
 }
 
@@ -157,15 +177,21 @@ impl Adapter {
         self.files.nodes_with_pages(inode).into_iter().try_for_each(write_back).is_some()
     }
 
-    /// Keeps the pages of which `written` is being written back, and which the kernel therefore cannot drop. Unless `may_open`,
-    /// it does so only if it has the file open already.
-    pub(super) fn keep_pages(&self, node: u64, offset: u64, written: &[u8], may_open: bool) -> Option<()> {
+    /// Keeps the pages of which `written` is being written back, and which the kernel therefore cannot drop.
+    pub(super) fn keep_pages(&self, node: u64, offset: u64, written: &[u8], pin: Pin) -> Option<()> {
         let (files, inode, began) = (&self.own_files, self.nodes.inode(node), Instant::now());
-        let is_paused = files.paid_at.lock().is_some_and(|at| at > began + BURST * TIME_SHARE);
-        if is_paused || files.is_quiescing.load(Relaxed) {
+        let has_spent =
+            |time: Duration| files.paid_at.lock().is_some_and(|at| at > began + time * TIME_SHARE);
+        if has_spent(BURST) || files.is_quiescing.load(Relaxed) {
             return None;
         }
-        let file = files.take_idle(node).or_else(|| may_open.then(|| files.open(inode, node))?)?;
+        let has_spare_time = !has_spent(BURST / 2);
+        let may_open = pin == Pin::Likely || (pin == Pin::Possible && has_spare_time);
+        let mut file = files.take_idle(node).or_else(|| may_open.then(|| files.open(inode, node))?)?;
+        file.has_likely_pin |= pin == Pin::Likely;
+        if !(has_spare_time || file.has_likely_pin || file.has_written_back) {
+            return None;
+        }
         let _ = file.wanted.send(Job::Splice { offset, length: written.len() });
         let outcome = files.wait(&file.done);
         let is_kept = outcome == Some(Ok(written.len()))

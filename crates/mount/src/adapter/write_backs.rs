@@ -6,12 +6,14 @@ use catena_client::{Handle, InodeId};
 use rustix::io::Result;
 use rustix::param::page_size;
 
+use super::own_files::Pin;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::InHeader;
 use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::is_linux_at_least;
 use crate::kernel::baselines;
 use crate::kernel::kept_pages::{Check, PIPE_BYTES};
+use crate::kernel::read_buffers::Exposure;
 use crate::kernel::write_backs::KEEPS_PAGES_IN_WRITE_BACK;
 
 /// A read for which a write-back has been held this long is refused. It is longer than a chain's failover.
@@ -22,20 +24,43 @@ const MAX_HOLD_FOR_LEASE: Duration = Duration::from_secs(1);
 impl Adapter {
     /// Writes the bytes that mappings have changed in `pages`, and no others.
     pub(super) fn write_back(&self, node: u64, handle: Handle, offset: u64, pages: &[u8]) -> Result<()> {
+        let (inode, bytes) = (self.nodes.inode(node), offset..offset.saturating_add(pages.len() as u64));
+        self.kept_pages.note_write_back(inode, node, bytes.clone());
+        let merge = |exposure| self.merge_pages(node, handle, offset, pages.to_vec(), exposure);
+        self.files.read_buffers.while_writing_back(inode, bytes, merge)
+    }
+
+    fn merge_pages(
+        &self,
+        node: u64,
+        handle: Handle,
+        offset: u64,
+        mut pages: Vec<u8>,
+        mut exposure: Exposure,
+    ) -> Result<()> {
         let inode = self.nodes.inode(node);
-        self.files.read_buffers.note_write_back();
-        self.kept_pages.note_write_back(inode, node, offset..offset.saturating_add(pages.len() as u64));
-        let (known, mut pages) = (self.baselines.of(inode, node, offset, pages.len()), pages.to_vec());
+        let known = self.baselines.of(inode, node, offset, pages.len());
         // A pin leaves a page unchanged, and ordinary stores seldom do.
-        let may_be_pinned = baselines::has_unchanged_page(&known, &pages);
+        let looks_pinned = baselines::has_unchanged_page(&known, &pages);
         // A drop writes back one page at a time.
-        if pages.len() <= page_size() && self.hold_for_reads(inode) {
+        if pages.len() <= page_size() {
+            exposure.may_be_filled |= self.hold_for_reads(inode);
+        } else if !looks_pinned && is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
+            exposure.may_be_filled_unseen |=
+                self.files.read_buffers.has_read_at_risk(inode, |read| self.may_fill_unseen(read, inode));
+        }
+        if exposure.may_be_filled {
             self.retrievals.refresh(&self.device, node, offset, &mut pages, |it| self.own_files.wait(&it));
         }
         if is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
+            let pin = match (looks_pinned, exposure.may_be_filled_unseen) {
+                (true, _) => Pin::Likely,
+                (false, true) => Pin::Possible,
+                (false, false) => Pin::Unsuspected,
+            };
             let mut pieces = pages.chunks(PIPE_BYTES).zip((0..).step_by(PIPE_BYTES));
             pieces.try_for_each(|(piece, start)| {
-                self.keep_pages(node, offset.checked_add(start)?, piece, may_be_pinned)?;
+                self.keep_pages(node, offset.checked_add(start)?, piece, pin)?;
                 self.check_kept_pages(Check::Surplus);
                 Some(())
             });
@@ -51,15 +76,18 @@ impl Adapter {
     /// Waits for the reads that [may have pinned](crate::kernel::read_buffers) a page of the file.
     fn hold_for_reads(&self, inode: InodeId) -> bool {
         let began = Instant::now();
-        let is_at_risk = |read: InHeader| {
-            self.inspections.run(read, move || CallerMemory::new(read.pid).may_fill_unseen(inode.0))
-                != Some(false)
-        };
+        let is_at_risk = |read| self.may_fill_unseen(read, inode);
         self.files.read_buffers.hold(inode, is_at_risk, |read| {
             let limit =
                 if self.client.may_read_at_once(InodeId(read.node)) { MAX_HOLD } else { MAX_HOLD_FOR_LEASE };
             began.elapsed() < limit && self.client.has_current_pages(inode)
         })
+    }
+
+    /// True also if the caller cannot be inspected.
+    fn may_fill_unseen(&self, read: InHeader, inode: InodeId) -> bool {
+        self.inspections.run(read, move || CallerMemory::new(read.pid).may_fill_unseen(inode.0))
+            != Some(false)
     }
 
     /// See [`crate::kernel::write_backs::WriteBacks::await_all`].
@@ -74,6 +102,22 @@ impl Adapter {
         let is_absent = |node, offset| {
             self.retrievals.is_absent(&self.device, node, offset, |it| self.own_files.wait(&it))
         };
-        self.kept_pages.check(check, is_absent, |inode| self.client.record_lost_stores(inode));
+        // An older kernel drops a page before its write-back has arrived, so the page's absence proves nothing.
+        let report = |inode| {
+            if is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
+                self.client.record_lost_stores(inode);
+            }
+        };
+        self.kept_pages.check(check, is_absent, report);
+        let is_meant = |inode: InodeId| match check {
+            Check::File(meant) | Check::ClosedFile(meant) => inode == meant,
+            Check::All => true,
+            Check::Surplus => false,
+        };
+        let is_gone = |inode, offset| {
+            let nodes = self.files.nodes_with_pages(inode);
+            !nodes.is_empty() && nodes.into_iter().all(|node| is_absent(node, offset))
+        };
+        self.files.read_buffers.check_debts(is_meant, is_gone, report);
     }
 }

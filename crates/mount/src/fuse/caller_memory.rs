@@ -121,9 +121,16 @@ impl RingEntry {
 
 /// The part of a read's buffer that lies in shared mappings of this mount's files.
 pub struct MappedBuffer {
-    pub inodes: Vec<u64>,
+    /// Inodes, and the bytes of each.
+    pub parts: Vec<(u64, Range<u64>)>,
     /// The caller's page tables have all its pages, as they had when the pages were pinned.
     pub is_present: bool,
+}
+
+impl MappedBuffer {
+    pub fn overlaps(&self, inode: u64, bytes: &Range<u64>) -> bool {
+        self.parts.iter().any(|(its, part)| *its == inode && part.start < bytes.end && bytes.start < part.end)
+    }
 }
 
 /// The address space of the thread behind a request, read through `/proc`.
@@ -263,19 +270,21 @@ impl CallerMemory {
             (skipped, wanted) = (skipped.saturating_sub(length), wanted - used);
             filled.push(start..start.checked_add(used)?);
         }
-        let mut found = MappedBuffer { inodes: Vec::new(), is_present: true };
+        let mut found = MappedBuffer { parts: Vec::new(), is_present: true };
         self.any_mapping(|line| {
             let Some((mapping, inode)) = mapping_in(line, &device) else { return false };
+            let Some(offset) = offset_in(line) else { return false };
             for part in &filled {
                 let common = part.start.max(mapping.start)..part.end.min(mapping.end);
                 if !common.is_empty() {
-                    found.inodes.push(inode);
+                    let in_file = |address: u64| offset.saturating_add(address - mapping.start);
+                    found.parts.push((inode, in_file(common.start)..in_file(common.end)));
                     found.is_present &= self.is_present(common).unwrap_or(true);
                 }
             }
             false
         })?;
-        (!found.inodes.is_empty()).then_some(found)
+        (!found.parts.is_empty()).then_some(found)
     }
 
     /// Whether a read of this thread's could have its buffer in a mapping of `inode`, and [`Self::mapped_buffer`] not find it.
@@ -342,6 +351,11 @@ fn mapping_in(line: &str, device: &str) -> Option<(Range<u64>, u64)> {
     let (start, end) = addresses.split_once('-').filter(|_| rights.ends_with('s') && its_device == device)?;
     let address = |text| u64::from_str_radix(text, 16).ok();
     Some((address(start)?..address(end)?, inode.parse().ok()?))
+}
+
+/// Where in its file the mapping on a line of `/proc/PID/maps` begins.
+fn offset_in(line: &str) -> Option<u64> {
+    u64::from_str_radix(line.split(' ').nth(2)?, 16).ok()
 }
 
 fn is_aio_ring(line: &str) -> bool {

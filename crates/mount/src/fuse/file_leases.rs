@@ -1,18 +1,13 @@
 //! Finds the leases that programs have taken with `F_SETLEASE`, of which FUSE is not told.
 //!
 //! The mount's own `open` of a file would break such a lease, and the signal for that kills a holder that has no handler.
-
-use std::sync::LazyLock;
-
-/// `/proc/locks` omits the holders that are outside its PID namespace. Only the first namespace has kernel threads.
-static SHOWS_EVERY_HOLDER: LazyLock<bool> = LazyLock::new(|| {
-    std::fs::read_to_string("/proc/2/status").is_ok_and(|status| status.contains("\nKthread:\t1\n"))
-});
+//!
+//! `/proc/locks` omits the holders that are outside the mount's PID namespace. Those are hidden callers, which can neither
+//! open a file of a live tree nor use its descriptor.
 
 /// False only if no file with this inode number has a lease, in any file system.
 pub fn may_have_lease(inode: u64) -> bool {
-    !*SHOWS_EVERY_HOLDER
-        || std::fs::read_to_string("/proc/locks").map_or(true, |locks| lists_lease(&locks, inode))
+    std::fs::read_to_string("/proc/locks").map_or(true, |locks| lists_lease(&locks, inode))
 }
 
 fn lists_lease(locks: &str, inode: u64) -> bool {

@@ -7,13 +7,17 @@
 //!   was hit.
 //! - The buffer of an asynchronous read cannot be found. But a pin marks the page as modified, so a drop must first write it
 //!   back. That write-back is *held* until such reads have been answered. A read that cannot be waited for is refused.
+//! - A write-back leaves a pinned page clean, and the kernel can then drop it with no request, even between the inspection
+//!   and the reply. So each page that a read is seen to fill *owes* a write-back. If it goes without one, the next sync fails.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_client::InodeId;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::param::page_size;
 
 use crate::fuse::abi::InHeader;
 use crate::fuse::caller;
@@ -29,6 +33,11 @@ const MAX_ARRIVAL_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
 /// A reply whose thread is seen to be blocked this often in a row is waiting for a page.
 const BLOCKED_POLLS: u32 = 4;
+/// A `write` has its pages written back, and usually drops them within this time. A reply waits that out, for a limited time,
+/// since a refused read can be repeated and a failed sync cannot.
+const USUAL_DROP_DELAY: Duration = Duration::from_millis(5);
+const MAX_WAIT_FOR_DROP: Duration = Duration::from_millis(250);
+const MAX_RELOADS: usize = 1024;
 
 thread_local! {
     static OWN_THREAD: i32 = rustix::thread::gettid().as_raw_pid();
@@ -51,6 +60,31 @@ struct Table {
     /// The threads that have had a read answered since the last drop, and so have pinned nothing that it could hit.
     unaffected: HashSet<u32>,
     harmless: HashMap<(u32, InodeId), Instant>,
+    /// Those in progress, and those that a drop may be about to follow.
+    write_backs: Vec<WriteBack>,
+    debts: HashMap<InodeId, Debts>,
+}
+
+struct WriteBack {
+    inode: InodeId,
+    bytes: Range<u64>,
+    ended: Option<Instant>,
+}
+
+/// A file's pages that owe a write-back.
+#[derive(Default)]
+struct Debts {
+    /// By offset, the number of the read that filled the page.
+    pages: BTreeMap<u64, u64>,
+    has_loss: bool,
+}
+
+/// What the reads in progress may have done to the pages of a write-back.
+pub struct Exposure {
+    /// They may have changed since the kernel sent them.
+    pub may_be_filled: bool,
+    /// A read whose buffer cannot be found may fill them later.
+    pub may_be_filled_unseen: bool,
 }
 
 #[derive(Default)]
@@ -58,7 +92,10 @@ struct Read {
     header: InHeader,
     /// The files whose drops have ended since it arrived.
     dropped: Vec<InodeId>,
+    /// The bytes whose pages the kernel has asked for since it arrived, and so did not have.
+    reloaded: Vec<(InodeId, Range<u64>)>,
     is_refused: bool,
+    is_answered: bool,
     /// The thread that is sending the reply, and whether drops wait for that.
     replier: Option<i32>,
     holds_drops: bool,
@@ -95,11 +132,98 @@ impl ReadBuffers {
             .for_each(|it| it.dropped.push(inode));
     }
 
-    /// The kernel also drops pages by itself, as at each `mmap`. The only sign of that is their write-back.
-    pub fn note_write_back(&self) {
+    /// Serves a write-back, once the replies that are on their way have filled their buffers. The kernel also drops pages by
+    /// itself, as at each `mmap` and `write`, and the only sign of that is their write-back.
+    pub fn while_writing_back<T>(
+        &self,
+        inode: InodeId,
+        bytes: Range<u64>,
+        write_back: impl FnOnce(Exposure) -> T,
+    ) -> T {
         let mut table = self.table.lock();
         table.unaffected.clear();
         table.last_drop = Some(Instant::now());
+        table.write_backs.retain(|it| it.ended.is_none_or(|at| at.elapsed() < 4 * USUAL_DROP_DELAY));
+        table.write_backs.push(WriteBack { inode, bytes: bytes.clone(), ended: None });
+        let replies = Vec::from_iter(table.reads.values().filter(|it| it.holds_drops).map(|it| it.header));
+        let exposure = Exposure {
+            may_be_filled: table.clear_debts(inode, bytes.clone()) || !replies.is_empty(),
+            // A read that is still pinning its buffer has sent no request.
+            may_be_filled_unseen: table.dropping.contains(&inode),
+        };
+        drop(table);
+        replies.into_iter().for_each(|read| self.await_or_refuse(read, |_| true));
+        let outcome = write_back(exposure);
+        let is_ours = |it: &&mut WriteBack| it.inode == inode && it.bytes == bytes && it.ended.is_none();
+        if let Some(ours) = self.table.lock().write_backs.iter_mut().find(is_ours) {
+            ours.ended = Some(Instant::now());
+        }
+        outcome
+    }
+
+    /// Call when no node has the pages of `bytes`, and the kernel is reading them.
+    pub fn note_page_read(&self, inode: InodeId, bytes: &Range<u64>) {
+        let mut table = self.table.lock();
+        for read in table.reads.values_mut().filter(|it| it.reloaded.len() < MAX_RELOADS) {
+            read.reloaded.push((inode, bytes.clone()));
+        }
+        if table.clear_debts(inode, bytes.clone()) {
+            table.debts.entry(inode).or_default().has_loss = true;
+        }
+    }
+
+    /// The kernel discards the pages beyond `size` without a write-back.
+    pub fn note_truncate(&self, inode: InodeId, size: u64) {
+        self.table.lock().clear_debts(inode, size..u64::MAX);
+    }
+
+    /// Calls `report` for each file that `is_meant`, if a page of it has gone while it owed a write-back. `is_absent` says
+    /// whether the kernel certainly lacks the page at an offset.
+    pub fn check_debts(
+        &self,
+        is_meant: impl Fn(InodeId) -> bool,
+        is_absent: impl Fn(InodeId, u64) -> bool,
+        report: impl Fn(InodeId),
+    ) {
+        let table = self.table.lock();
+        let mut pages = Vec::new();
+        for (&inode, debts) in table.debts.iter().filter(|it| is_meant(*it.0)) {
+            let has_ended = |read: u64| !table.reads.contains_key(&read);
+            pages.extend(debts.pages.iter().map(|(&offset, &read)| (inode, offset, read, has_ended(read))));
+        }
+        drop(table);
+        for (inode, offset, read, has_ended) in pages {
+            let is_absent = is_absent(inode, offset);
+            // A page that has outlasted its read is marked as modified. An absent one may just have been written back.
+            if (is_absent || has_ended)
+                && let Some(debts) = self.table.lock().debts.get_mut(&inode)
+                && debts.pages.get(&offset) == Some(&read)
+            {
+                debts.pages.remove(&offset);
+                debts.has_loss |= is_absent;
+            }
+        }
+        // Under the lock, so that another sync finds either the loss or the report.
+        self.table.lock().debts.retain(|&inode, debts| {
+            if is_meant(inode) && std::mem::take(&mut debts.has_loss) {
+                report(inode);
+            }
+            debts.has_loss || !debts.pages.is_empty()
+        });
+    }
+
+    /// Whether some read in progress `is_at_risk`.
+    pub fn has_read_at_risk(&self, inode: InodeId, is_at_risk: impl Fn(InHeader) -> bool) -> bool {
+        let reads = self.table.lock().suspects(inode);
+        reads.into_iter().any(|read| self.judge(read, inode, &is_at_risk))
+    }
+
+    fn judge(&self, read: InHeader, inode: InodeId, is_at_risk: impl Fn(InHeader) -> bool) -> bool {
+        let is_at_risk = is_at_risk(read);
+        if !is_at_risk {
+            self.table.lock().harmless.insert((read.pid, inode), Instant::now());
+        }
+        is_at_risk
     }
 
     /// Holds a write-back until each read in progress that `is_at_risk` has filled its buffer, or has been refused because
@@ -111,17 +235,13 @@ impl ReadBuffers {
         may_wait: impl Fn(InHeader) -> bool,
     ) -> bool {
         let mut table = self.table.lock();
-        table.harmless.retain(|_, since| since.elapsed() < HARMLESS_TIME);
-        let reads = table.reads.values().filter(|read| !read.is_refused).map(|read| read.header);
-        let reads = Vec::from_iter(reads.filter(|read| !table.harmless.contains_key(&(read.pid, inode))));
+        let reads = table.suspects(inode);
         let may_be_filled =
             !reads.is_empty() || table.last_read.is_some_and(|it| it.elapsed() < MAX_ARRIVAL_DELAY);
         drop(table);
         for read in reads {
-            if is_at_risk(read) {
+            if self.judge(read, inode, &is_at_risk) {
                 self.await_or_refuse(read, &may_wait);
-            } else {
-                self.table.lock().harmless.insert((read.pid, inode), Instant::now());
             }
         }
         may_be_filled
@@ -132,6 +252,7 @@ impl ReadBuffers {
         while times_blocked < BLOCKED_POLLS {
             let may_wait = may_wait(header);
             let replier = match self.table.lock().reads.get_mut(&header.unique) {
+                Some(read) if read.is_answered => return,
                 Some(read) if may_wait || read.replier.is_some() => read.replier,
                 Some(read) => return read.is_refused = true,
                 None => return,
@@ -144,10 +265,42 @@ impl ReadBuffers {
     }
 }
 
+impl Table {
+    /// The reads in progress that have not been found harmless to the file.
+    fn suspects(&mut self, inode: InodeId) -> Vec<InHeader> {
+        self.harmless.retain(|_, since| since.elapsed() < HARMLESS_TIME);
+        let reads = self.reads.values().filter(|read| !read.is_refused).map(|read| read.header);
+        reads.filter(|read| !self.harmless.contains_key(&(read.pid, inode))).collect()
+    }
+
+    /// Returns whether a page that begins in `bytes` owed a write-back.
+    fn clear_debts(&mut self, inode: InodeId, bytes: Range<u64>) -> bool {
+        let Some(debts) = self.debts.get_mut(&inode) else { return false };
+        let offsets = Vec::from_iter(debts.pages.range(bytes).map(|it| *it.0));
+        for offset in &offsets {
+            debts.pages.remove(offset);
+        }
+        !offsets.is_empty()
+    }
+
+    fn was_dropped(&self, read: u64, buffer: &MappedBuffer) -> bool {
+        let Some(read) = self.reads.get(&read) else { return true };
+        !buffer.is_present
+            || self.dropping.iter().chain(&read.dropped).any(|inode| buffer.overlaps(inode.0, &(0..u64::MAX)))
+            || read.reloaded.iter().any(|(inode, bytes)| buffer.overlaps(inode.0, bytes))
+    }
+
+    fn expects_drop(&self, buffer: &MappedBuffer, after: Instant) -> bool {
+        let mut recent =
+            self.write_backs.iter().filter(|it| it.ended.is_none_or(|at| at + USUAL_DROP_DELAY > after));
+        recent.any(|it| buffer.overlaps(it.inode.0, &it.bytes))
+    }
+}
+
 impl DirectRead {
     /// Call on the thread that is about to reply. `inspect` finds the part of the buffer that is in mappings. Returns false
     /// if the buffer may have been dropped.
-    pub fn may_reply(&mut self, inspect: impl FnOnce() -> Option<MappedBuffer>) -> bool {
+    pub fn may_reply(&mut self, inspect: impl Fn() -> Option<MappedBuffer>) -> bool {
         let (mut table, thread) = (self.buffers.table.lock(), self.header.pid);
         let is_long_ago = table.last_drop.is_none_or(|ended| ended.elapsed() > MAX_PINNING_TIME);
         let is_unaffected = table.dropping.is_empty() && (is_long_ago || table.unaffected.contains(&thread));
@@ -156,17 +309,37 @@ impl DirectRead {
             if table.dropping.is_empty() && table.unaffected.len() < MAX_REMEMBERED {
                 table.unaffected.insert(thread);
             }
-            mapped = parking_lot::MutexGuard::unlocked(&mut table, inspect);
+            let began = Instant::now();
+            loop {
+                let looked_at = Instant::now();
+                // A later look that fails leaves the buffer where it was found.
+                mapped = MutexGuard::unlocked(&mut table, &inspect).or(mapped);
+                let is_undecided = |it: &MappedBuffer| {
+                    !table.was_dropped(self.header.unique, it) && table.expects_drop(it, looked_at)
+                };
+                if !mapped.as_ref().is_some_and(is_undecided) || began.elapsed() > MAX_WAIT_FOR_DROP {
+                    break;
+                }
+                MutexGuard::unlocked(&mut table, || std::thread::sleep(USUAL_DROP_DELAY));
+            }
         }
-        let Table { reads, dropping, .. } = &mut *table;
+        let was_dropped = mapped.as_ref().is_some_and(|it| table.was_dropped(self.header.unique, it));
+        let Table { reads, debts, .. } = &mut *table;
         let Some(read) = reads.get_mut(&self.header.unique) else { return false };
-        let was_dropped = |&inode: &u64| dropping.iter().chain(&read.dropped).any(|it| it.0 == inode);
-        read.is_refused |=
-            mapped.as_ref().is_some_and(|it| !it.is_present || it.inodes.iter().any(was_dropped));
+        read.is_refused |= was_dropped;
         if !read.is_refused {
             self.fills_mapping = mapped.is_some();
             (read.replier, read.holds_drops) =
                 (Some(OWN_THREAD.with(|it| *it)), is_unaffected || self.fills_mapping);
+            for (inode, bytes) in mapped.into_iter().flat_map(|it| it.parts) {
+                let offsets =
+                    (bytes.start - bytes.start % page_size() as u64..bytes.end).step_by(page_size());
+                debts
+                    .entry(InodeId(inode))
+                    .or_default()
+                    .pages
+                    .extend(offsets.map(|it| (it, self.header.unique)));
+            }
         }
         !read.is_refused
     }
@@ -175,6 +348,7 @@ impl DirectRead {
 impl Drop for DirectRead {
     fn drop(&mut self) {
         if self.fills_mapping {
+            self.buffers.table.lock().reads.entry(self.header.unique).and_modify(|it| it.is_answered = true);
             // A write-back has perhaps left the pages clean, and only the caller marks them as modified again.
             caller::await_progress(self.header.pid);
         }

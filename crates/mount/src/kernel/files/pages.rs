@@ -31,6 +31,12 @@ impl Files {
         mut read: impl FnMut() -> Result<T>,
     ) -> Result<T> {
         self.change(node, |file| file.has_pages = true);
+        let mut read = || {
+            if self.may_have_writable_mapping(node) {
+                self.read_buffers.note_page_read(inode, &bytes);
+            }
+            read()
+        };
         if self.aliases_with_pages(inode, node).is_empty() {
             let outcome = self.page_reads.serve(inode, node, bytes.clone(), interrupt, &mut read);
             // An alias's first read may have gone around this one.
@@ -132,11 +138,15 @@ impl Files {
     }
 
     fn while_dropping(&self, node: u64, drop_pages: impl FnOnce()) {
-        if self.look(node, |file| file.may_have_writable_mapping) == Some(true) {
+        if self.may_have_writable_mapping(node) {
             self.read_buffers.while_dropping(self.nodes.inode(node), drop_pages)
         } else {
             drop_pages()
         }
+    }
+
+    fn may_have_writable_mapping(&self, node: u64) -> bool {
+        self.look(node, |file| file.may_have_writable_mapping) == Some(true)
     }
 
     pub fn note_writable_pages(&self, node: u64) {
