@@ -917,7 +917,7 @@ def test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held(
     expect(write.outcome() == b"new", f"after the write, a load gives {write.outcome()}")
 
 
-@pytest.mark.parametrize("caller", STALLED_CALLERS)
+@pytest.mark.parametrize("caller", ["visible", "asynchronous"])
 @pytest.mark.skip_silent_witnesses
 def test_a_short_stalled_read_outlasts_an_msync_of_another_file(lab, caller):
     start_for(lab, caller)
@@ -1052,7 +1052,7 @@ def test_a_read_into_a_mapping_fails_no_sync_whatever_follows_it(lab: Lab) -> No
         array.unmap()
 
 
-def fill_after_a_second_mapping(lab: Lab, point: Path, stored: bytes) -> None:
+def fill_after_a_second_mapping(lab: Lab, point: Path, stored: bytes) -> Mapping:
     """The third mount stands for another file system, and answers once the pages have been dropped."""
     write_file(lab.path(1, "source"), b"s" * MIB)
     source, target = os.open(lab.path(2, "source"), os.O_RDONLY), opened(point / "array")
@@ -1063,9 +1063,10 @@ def fill_after_a_second_mapping(lab: Lab, point: Path, stored: bytes) -> None:
     lab.do("pause", "mount-2")
     read = in_thread(read_into, source, array, 0, MIB, "visible").settle()
     Mapping(target, PAGE)
+    os.fsync(target)
     lab.do("resume", "mount-2")
     assert read.result() == MIB
-    expect_the_bytes_or_an_error(lab, array)
+    return array
 
 
 def test_a_read_into_a_mapping_is_not_lost_in_silence_in_a_pid_namespace(lab: Lab) -> None:
@@ -1075,7 +1076,7 @@ def test_a_read_into_a_mapping_is_not_lost_in_silence_in_a_pid_namespace(lab: La
         # The lab would start it outside this namespace.
         subprocess.Popen([lab.binary, "mount", *flags, "--cache-mib=64", point])
         wait_until(point.is_mount, "the mount starts")
-        fill_after_a_second_mapping(lab, point, b"")
+        expect_the_bytes_or_an_error(lab, fill_after_a_second_mapping(lab, point, b""))
 
     def enter() -> None:
         checked(libc.unshare(CLONE_NEWPID))
@@ -1088,10 +1089,18 @@ def test_a_read_into_a_mapping_is_not_lost_in_silence_in_a_pid_namespace(lab: La
     in_process(enter).result(160)
 
 
-@known_issue("read-into-a-mapping-loses-the-bytes")
 def test_a_direct_read_of_another_file_system_into_modified_pages_is_not_lost_in_silence(lab: Lab) -> None:
+    skip_before_linux_6_16()
     lab.up(mounts=3)
-    fill_after_a_second_mapping(lab, lab.path(0), b"m" * MIB)
+    expect_the_bytes_or_an_error(lab, fill_after_a_second_mapping(lab, lab.path(0), b"m" * MIB))
+
+
+@known_issue("read-into-a-mapping-loses-the-bytes")
+def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_a_crash(lab: Lab) -> None:
+    lab.up(mounts=3)
+    array = fill_after_a_second_mapping(lab, lab.path(0), b"")
+    lab.crash("mount-0")
+    expect_the_bytes_or_an_error(lab, array)
 
 
 def test_an_unseen_read_into_pages_that_are_synced_and_then_dropped_is_not_lost_in_silence(lab: Lab) -> None:

@@ -216,6 +216,11 @@ impl Core {
         if recall.mode {
             let is_early = |state: &mut State| state.mode == LeaseMode::None && state.acquirers > 0;
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
+            // Without the ownership that is being recalled, the pages would be dropped for a mere reader.
+            let is_becoming_owner = |state: &mut State| {
+                recall.may_stay_cached && state.mode == LeaseMode::Cached && state.acquirers > 0
+            };
+            inode.changed.wait_while_until(&mut state, is_becoming_owner, Instant::now() + MAX_RESUME_WAIT);
             let is_resuming = |state: &mut State| state.resuming_writers > 0;
             inode.changed.wait_while_until(&mut state, is_resuming, Instant::now() + MAX_RESUME_WAIT);
             state.long_appends.recalls += 1;

@@ -30,7 +30,7 @@ use crate::kernel::nodes::ROOT_NODE;
 const HANDLE: u64 = u64::MAX;
 /// Splices take only this share of the time, after a first burst.
 const TIME_SHARE: u32 = 20;
-const BURST: Duration = Duration::from_millis(500);
+const BURST: Duration = Duration::from_millis(750);
 /// A file is not used again after this long without a job, and its thread closes it after twice as long.
 const MAX_IDLE: Duration = Duration::from_millis(500);
 const MAX_IDLE_FILES: usize = 64;
@@ -66,17 +66,28 @@ struct OwnFile {
     done: Receiver<Result<usize>>,
     used_at: Instant,
     has_written_back: bool,
-    has_likely_pin: bool,
+    /// The likeliest so far. A buffer's pages come in one write-back after another.
+    pin: Pin,
 }
 
 /// Whether a read has pinned the pages of a write-back.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pin {
-    /// They are kept only if the file is open already.
-    Unsuspected,
-    /// Keeping them may take half of the [`BURST`], so that ordinary stores leave time for likely pins.
+    /// Only by a read of another file system, into pages that the program had modified.
+    Unlikely,
     Possible,
     Likely,
+}
+
+impl Pin {
+    /// How much of the [`BURST`] may go to keeping such pages, so that ordinary stores leave time for likelier pins.
+    fn burst(self) -> Duration {
+        match self {
+            Self::Unlikely => BURST / 3,
+            Self::Possible => BURST * 2 / 3,
+            Self::Likely => BURST,
+        }
+    }
 }
 
 enum Job {
@@ -157,7 +168,7 @@ impl OwnFiles {
             done,
             used_at: Instant::now(),
             has_written_back: false,
-            has_likely_pin: false,
+            pin: Pin::Unlikely,
         })
     }
 }
@@ -172,7 +183,7 @@ impl Adapter {
             files
                 .wait_at_most(usize::MAX, &file.done)?
                 .ok()
-                .map(|_| files.leave_idle(OwnFile { has_written_back: true, ..file }))
+                .map(|_| files.leave_idle(OwnFile { has_written_back: true, pin: Pin::Likely, ..file }))
         };
         self.files.nodes_with_pages(inode).into_iter().try_for_each(write_back).is_some()
     }
@@ -180,18 +191,14 @@ impl Adapter {
     /// Keeps the pages of which `written` is being written back, and which the kernel therefore cannot drop.
     pub(super) fn keep_pages(&self, node: u64, offset: u64, written: &[u8], pin: Pin) -> Option<()> {
         let (files, inode, began) = (&self.own_files, self.nodes.inode(node), Instant::now());
-        let has_spent =
-            |time: Duration| files.paid_at.lock().is_some_and(|at| at > began + time * TIME_SHARE);
-        if has_spent(BURST) || files.is_quiescing.load(Relaxed) {
+        let open_file = files.take_idle(node);
+        let pin = open_file.as_ref().map_or(pin, |file| pin.max(file.pin));
+        let is_out_of_time = files.paid_at.lock().is_some_and(|at| at > began + pin.burst() * TIME_SHARE);
+        if is_out_of_time || files.is_quiescing.load(Relaxed) {
+            open_file.into_iter().for_each(|file| files.leave_idle(file));
             return None;
         }
-        let has_spare_time = !has_spent(BURST / 2);
-        let may_open = pin == Pin::Likely || (pin == Pin::Possible && has_spare_time);
-        let mut file = files.take_idle(node).or_else(|| may_open.then(|| files.open(inode, node))?)?;
-        file.has_likely_pin |= pin == Pin::Likely;
-        if !(has_spare_time || file.has_likely_pin || file.has_written_back) {
-            return None;
-        }
+        let file = OwnFile { pin, ..open_file.or_else(|| files.open(inode, node))? };
         let _ = file.wanted.send(Job::Splice { offset, length: written.len() });
         let outcome = files.wait(&file.done);
         let is_kept = outcome == Some(Ok(written.len()))

@@ -29,7 +29,8 @@ impl Adapter {
         let filled = self.read_part(Part { header, transfer: request }, call, memory)?;
         let bytes = request.offset..request.offset.saturating_add(filled.length() as u64);
         let find = move || CallerMemory::new(header.pid).mapped_buffer(header.node, bytes);
-        if !listed.may_reply(|| self.inspections.run(header, find.clone())) {
+        let has_page = |node, offset| self.has_page(node, offset) == Some(true);
+        if !listed.may_reply(|| self.inspections.run(header, find.clone()), has_page) {
             return Err(Errno::INTR);
         }
         Ok(Answer::Read { filled, _listed: Some(listed) })

@@ -13,10 +13,10 @@ use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::is_linux_at_least;
 use crate::kernel::baselines;
 use crate::kernel::kept_pages::{Check, PIPE_BYTES};
-use crate::kernel::read_buffers::Exposure;
+use crate::kernel::read_buffers::{Exposure, PassedPage};
 use crate::kernel::write_backs::KEEPS_PAGES_IN_WRITE_BACK;
 
-/// A read for which a write-back has been held this long is refused. It is longer than a chain's failover.
+/// How long a write-back is held for a read. It is longer than a chain's failover.
 const MAX_HOLD: Duration = Duration::from_secs(5);
 /// The same if the read has no lease, and so may be waiting for this very drop.
 const MAX_HOLD_FOR_LEASE: Duration = Duration::from_secs(1);
@@ -42,9 +42,10 @@ impl Adapter {
         let known = self.baselines.of(inode, node, offset, pages.len());
         // A pin leaves a page unchanged, and ordinary stores seldom do.
         let looks_pinned = baselines::has_unchanged_page(&known, &pages);
+        let mut stalled_reads = Vec::new();
         // A drop writes back one page at a time.
         if pages.len() <= page_size() {
-            exposure.may_be_filled |= self.hold_for_reads(inode);
+            exposure.may_be_filled |= self.hold_for_reads(inode, &mut stalled_reads);
         } else if !looks_pinned && is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
             exposure.may_be_filled_unseen |=
                 self.files.read_buffers.has_read_at_risk(inode, |read| self.may_fill_unseen(read, inode));
@@ -52,19 +53,19 @@ impl Adapter {
         if exposure.may_be_filled {
             self.retrievals.refresh(&self.device, node, offset, &mut pages, |it| self.own_files.wait(&it));
         }
-        if is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
-            let pin = match (looks_pinned, exposure.may_be_filled_unseen) {
-                (true, _) => Pin::Likely,
-                (false, true) => Pin::Possible,
-                (false, false) => Pin::Unsuspected,
-            };
-            let mut pieces = pages.chunks(PIPE_BYTES).zip((0..).step_by(PIPE_BYTES));
-            pieces.try_for_each(|(piece, start)| {
-                self.keep_pages(node, offset.checked_add(start)?, piece, pin)?;
-                self.check_kept_pages(Check::Surplus);
-                Some(())
-            });
-        }
+        let pin = match (looks_pinned || !stalled_reads.is_empty(), exposure.may_be_filled_unseen) {
+            (true, _) => Pin::Likely,
+            (false, true) => Pin::Possible,
+            (false, false) => Pin::Unlikely,
+        };
+        let keep = |(piece, start)| {
+            self.keep_pages(node, offset.checked_add(start)?, piece, pin)?;
+            self.check_kept_pages(Check::Surplus);
+            Some(())
+        };
+        let are_kept = is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK)
+            && pages.chunks(PIPE_BYTES).zip((0..).step_by(PIPE_BYTES)).try_for_each(keep).is_some();
+        self.files.read_buffers.pass(&stalled_reads, are_kept.then_some(PassedPage { inode, node, offset }));
         let pages = bytes::Bytes::from(pages);
         let stored = pages.clone();
         let merge = move |present: &mut [u8], rivals| baselines::merge(&known, &stored, present, rivals);
@@ -74,10 +75,10 @@ impl Adapter {
     }
 
     /// Waits for the reads that [may have pinned](crate::kernel::read_buffers) a page of the file.
-    fn hold_for_reads(&self, inode: InodeId) -> bool {
+    fn hold_for_reads(&self, inode: InodeId, stalled_reads: &mut Vec<u64>) -> bool {
         let began = Instant::now();
         let is_at_risk = |read| self.may_fill_unseen(read, inode);
-        self.files.read_buffers.hold(inode, is_at_risk, |read| {
+        self.files.read_buffers.hold(inode, stalled_reads, is_at_risk, |read| {
             let limit =
                 if self.client.may_read_at_once(InodeId(read.node)) { MAX_HOLD } else { MAX_HOLD_FOR_LEASE };
             began.elapsed() < limit && self.client.has_current_pages(inode)
@@ -97,11 +98,14 @@ impl Adapter {
         }
     }
 
+    /// `None` if the kernel cannot be asked.
+    pub(super) fn has_page(&self, node: u64, offset: u64) -> Option<bool> {
+        self.retrievals.has_page(&self.device, node, offset, |it| self.own_files.wait(&it))
+    }
+
     /// Bytes that a read has put into a dropped page count as dropped writes.
     pub(super) fn check_kept_pages(&self, check: Check) {
-        let is_absent = |node, offset| {
-            self.retrievals.is_absent(&self.device, node, offset, |it| self.own_files.wait(&it))
-        };
+        let is_absent = |node, offset| self.has_page(node, offset) == Some(false);
         // An older kernel drops a page before its write-back has arrived, so the page's absence proves nothing.
         let report = |inode| {
             if is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {

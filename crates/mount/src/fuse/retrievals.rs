@@ -33,15 +33,15 @@ impl Retrievals {
         page.iter_mut().zip(bytes).for_each(|(old, new)| *old = new);
     }
 
-    /// Whether the kernel certainly lacks the node's page at `offset`.
-    pub fn is_absent(
+    /// Whether the kernel has the node's page at `offset`, if it answers.
+    pub fn has_page(
         &self,
         device: &Device,
         node: u64,
         offset: u64,
         wait: impl FnOnce(Receiver<Vec<u8>>) -> Option<Vec<u8>>,
-    ) -> bool {
-        self.ask(device, node, offset, 1, wait).is_some_and(|bytes| bytes.is_empty())
+    ) -> Option<bool> {
+        self.ask(device, node, offset, 1, wait).map(|bytes| !bytes.is_empty())
     }
 
     /// Waits, while `may_wait`, until the kernel has handed out every request that it has queued so far, which it does in

@@ -6,7 +6,8 @@
 //! - After a file that was open for writing has had pages dropped, each thread's next read is inspected, and refused if it
 //!   was hit.
 //! - The buffer of an asynchronous read cannot be found. But a pin marks the page as modified, so a drop must first write it
-//!   back. That write-back is *held* until such reads have been answered. A read that cannot be waited for is refused.
+//!   back. That write-back is *held* until such reads have been answered. It *passes* a read that cannot be waited for,
+//!   which is refused if that page has gone by the time of its reply.
 //! - A write-back leaves a pinned page clean, and the kernel can then drop it with no request, even between the inspection
 //!   and the reply. So each page that a read is seen to fill *owes* a write-back. If it goes without one, the next sync fails.
 
@@ -38,6 +39,7 @@ const BLOCKED_POLLS: u32 = 4;
 const USUAL_DROP_DELAY: Duration = Duration::from_millis(5);
 const MAX_WAIT_FOR_DROP: Duration = Duration::from_millis(250);
 const MAX_RELOADS: usize = 1024;
+const MAX_PASSED_PAGES: usize = 1024;
 
 thread_local! {
     static OWN_THREAD: i32 = rustix::thread::gettid().as_raw_pid();
@@ -87,6 +89,14 @@ pub struct Exposure {
     pub may_be_filled_unseen: bool,
 }
 
+/// A page whose write-back has passed a read that may have pinned it.
+#[derive(Clone, Copy, PartialEq)]
+pub struct PassedPage {
+    pub inode: InodeId,
+    pub node: u64,
+    pub offset: u64,
+}
+
 #[derive(Default)]
 struct Read {
     header: InHeader,
@@ -94,6 +104,7 @@ struct Read {
     dropped: Vec<InodeId>,
     /// The bytes whose pages the kernel has asked for since it arrived, and so did not have.
     reloaded: Vec<(InodeId, Range<u64>)>,
+    passed: Vec<PassedPage>,
     is_refused: bool,
     is_answered: bool,
     /// The thread that is sending the reply, and whether drops wait for that.
@@ -147,12 +158,14 @@ impl ReadBuffers {
         table.write_backs.push(WriteBack { inode, bytes: bytes.clone(), ended: None });
         let replies = Vec::from_iter(table.reads.values().filter(|it| it.holds_drops).map(|it| it.header));
         let exposure = Exposure {
-            may_be_filled: table.clear_debts(inode, bytes.clone()) || !replies.is_empty(),
+            may_be_filled: table.clear_debts(inode, bytes.clone())
+                || !replies.is_empty()
+                || table.last_read.is_some_and(|it| it.elapsed() < MAX_ARRIVAL_DELAY),
             // A read that is still pinning its buffer has sent no request.
             may_be_filled_unseen: table.dropping.contains(&inode),
         };
         drop(table);
-        replies.into_iter().for_each(|read| self.await_or_refuse(read, |_| true));
+        replies.into_iter().for_each(|read| _ = self.await_fill(read, |_| true));
         let outcome = write_back(exposure);
         let is_ours = |it: &&mut WriteBack| it.inode == inode && it.bytes == bytes && it.ended.is_none();
         if let Some(ours) = self.table.lock().write_backs.iter_mut().find(is_ours) {
@@ -164,8 +177,11 @@ impl ReadBuffers {
     /// Call when no node has the pages of `bytes`, and the kernel is reading them.
     pub fn note_page_read(&self, inode: InodeId, bytes: &Range<u64>) {
         let mut table = self.table.lock();
-        for read in table.reads.values_mut().filter(|it| it.reloaded.len() < MAX_RELOADS) {
-            read.reloaded.push((inode, bytes.clone()));
+        for read in table.reads.values_mut() {
+            read.is_refused |= read.passed.iter().any(|it| it.inode == inode && bytes.contains(&it.offset));
+            if read.reloaded.len() < MAX_RELOADS {
+                read.reloaded.push((inode, bytes.clone()));
+            }
         }
         if table.clear_debts(inode, bytes.clone()) {
             table.debts.entry(inode).or_default().has_loss = true;
@@ -226,42 +242,53 @@ impl ReadBuffers {
         is_at_risk
     }
 
-    /// Holds a write-back until each read in progress that `is_at_risk` has filled its buffer, or has been refused because
-    /// `may_wait` no longer holds. Returns whether some read may have changed the page.
+    /// Holds a write-back until each read in progress that `is_at_risk` has filled its buffer. Once `may_wait` no longer holds,
+    /// the read is added to `stalled`, for [`Self::pass`]. Returns whether some read may have changed the page.
     pub fn hold(
         &self,
         inode: InodeId,
+        stalled: &mut Vec<u64>,
         is_at_risk: impl Fn(InHeader) -> bool,
         may_wait: impl Fn(InHeader) -> bool,
     ) -> bool {
-        let mut table = self.table.lock();
-        let reads = table.suspects(inode);
-        let may_be_filled =
-            !reads.is_empty() || table.last_read.is_some_and(|it| it.elapsed() < MAX_ARRIVAL_DELAY);
-        drop(table);
-        for read in reads {
-            if self.judge(read, inode, &is_at_risk) {
-                self.await_or_refuse(read, &may_wait);
+        let reads = self.table.lock().suspects(inode);
+        for &read in &reads {
+            if self.judge(read, inode, &is_at_risk) && !self.await_fill(read, &may_wait) {
+                stalled.push(read.unique);
             }
         }
-        may_be_filled
+        !reads.is_empty()
     }
 
-    fn await_or_refuse(&self, header: InHeader, may_wait: impl Fn(InHeader) -> bool) {
+    /// Call before answering a write-back that was held in vain. The page can go just before a reply, and only a
+    /// [kept](super::kept_pages) one shows that. Without it, the reads are refused.
+    pub fn pass(&self, stalled: &[u64], kept_page: Option<PassedPage>) {
+        for number in stalled {
+            self.table.lock().reads.entry(*number).and_modify(|read| match kept_page {
+                Some(page) if read.passed.contains(&page) => {}
+                Some(page) if read.passed.len() < MAX_PASSED_PAGES => read.passed.push(page),
+                _ => read.is_refused = true,
+            });
+        }
+    }
+
+    /// Returns false if the read has stalled.
+    fn await_fill(&self, header: InHeader, may_wait: impl Fn(InHeader) -> bool) -> bool {
         let mut times_blocked = 0;
         while times_blocked < BLOCKED_POLLS {
             let may_wait = may_wait(header);
-            let replier = match self.table.lock().reads.get_mut(&header.unique) {
-                Some(read) if read.is_answered => return,
-                Some(read) if may_wait || read.replier.is_some() => read.replier,
-                Some(read) => return read.is_refused = true,
-                None => return,
+            let replier = match self.table.lock().reads.get(&header.unique) {
+                Some(read) if read.is_answered => break,
+                Some(read) if (may_wait && read.passed.is_empty()) || read.replier.is_some() => read.replier,
+                Some(_) => return false,
+                None => break,
             };
             // After the copy, the kernel locks each page to mark it as modified, and the drop has one of them locked.
             // For an asynchronous read, it does that in the thread that replies.
             times_blocked = if replier.is_some_and(is_blocked) { times_blocked + 1 } else { 0 };
             std::thread::sleep(POLL_INTERVAL);
         }
+        true
     }
 }
 
@@ -299,9 +326,22 @@ impl Table {
 
 impl DirectRead {
     /// Call on the thread that is about to reply. `inspect` finds the part of the buffer that is in mappings. Returns false
-    /// if the buffer may have been dropped.
-    pub fn may_reply(&mut self, inspect: impl Fn() -> Option<MappedBuffer>) -> bool {
+    /// if the buffer may have been dropped. `has_page` says whether a node certainly has the page at an offset.
+    pub fn may_reply(
+        &mut self,
+        inspect: impl Fn() -> Option<MappedBuffer>,
+        has_page: impl Fn(u64, u64) -> bool,
+    ) -> bool {
         let (mut table, thread) = (self.buffers.table.lock(), self.header.pid);
+        let mut checked = 0;
+        while let Some(&page) = table.reads.get(&self.header.unique).and_then(|it| it.passed.get(checked)) {
+            if table.dropping.contains(&page.inode)
+                || !MutexGuard::unlocked(&mut table, || has_page(page.node, page.offset))
+            {
+                return false;
+            }
+            checked += 1;
+        }
         let is_long_ago = table.last_drop.is_none_or(|ended| ended.elapsed() > MAX_PINNING_TIME);
         let is_unaffected = table.dropping.is_empty() && (is_long_ago || table.unaffected.contains(&thread));
         let mut mapped = None;
