@@ -80,7 +80,6 @@ def keep_calling(call: Callable[[], object], seconds: float) -> None:
             call()
 
 
-@known_issue("asynchronous-write-truncate-and-fault-deadlock", sometimes=True)
 def test_an_asynchronous_write_a_truncate_and_a_fault_do_not_hang(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")

@@ -76,6 +76,14 @@ impl Client {
         Ok(LeaseKeeper { inode: self.core.inode(inode)?, kept: None })
     }
 
+    /// Whether a recall waits for a keeper, and so does every call of this host that needs another lease.
+    pub fn is_recall_kept_waiting(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| {
+            let state = inode.state.lock();
+            state.pages.keepers.waiters > 0 && state.is_lease_kept()
+        })
+    }
+
     /// Gets a lease for pages and keeps it. Returns the size under that lease, past which the kernel may zero.
     ///
     /// It does not wait for a drop that a truncate holds up. Unless that truncate owns the file, it gives up.

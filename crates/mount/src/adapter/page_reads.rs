@@ -7,6 +7,7 @@ use super::sizes::PageFit;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{InHeader, TransferIn};
 use crate::fuse::caller::{self, SystemCall};
+use crate::kernel::page_reads::ReadWait;
 use crate::memory::ReadData;
 
 impl Adapter {
@@ -42,9 +43,11 @@ impl Adapter {
         self.kept_pages.note_page_read(inode, node, bytes.clone());
         self.windows.note_page_read(node, bytes.clone());
         let mut lease = self.client.page_lease(handle).errno()?;
+        let changes =
+            ReadWait { interrupt: &interrupt, must_pass: &|| self.client.is_recall_kept_waiting(inode) };
         let filled = loop {
             let mut wait = Some(self.lease_waits.begin(header, bytes.clone(), interrupt.clone()));
-            let filled = self.files.read_pages(inode, node, bytes.clone(), &interrupt, || {
+            let filled = self.files.read_pages(inode, node, bytes.clone(), changes, || {
                 let size = lease.acquire().errno()?;
                 drop(wait.take());
                 // Under this lease it asks meta nothing, and the size is raised below.

@@ -40,7 +40,8 @@ impl Adapter {
     pub(super) fn show_read(&self, inode: InodeId, offset: u64, mut filled: ReadData) -> Result<ReadData> {
         if let length @ 1.. = filled.length() as u64 {
             // A raise can wait for a truncate, and that for a page read which needs this read's share of the memory.
-            let uncharge = || filled = ReadData::uncharged(std::mem::take(&mut filled.parts));
+            let mut uncharge = || filled = ReadData::uncharged(std::mem::take(&mut filled.parts));
+            self.files.page_reads.await_passed_changes(inode, &(offset..offset + length), &mut uncharge)?;
             self.sizes.show_read(inode, offset + length, uncharge)?;
         }
         Ok(filled)

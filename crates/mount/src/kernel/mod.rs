@@ -13,7 +13,7 @@ pub(crate) mod lease_waits;
 pub(crate) mod lookup_runs;
 pub(crate) mod nodes;
 pub(crate) mod own_renames;
-mod page_reads;
+pub(crate) mod page_reads;
 pub(crate) mod read_buffers;
 pub(crate) mod records;
 pub(crate) mod refusals;

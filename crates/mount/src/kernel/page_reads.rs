@@ -8,6 +8,9 @@
 //! Page reads and this host's changes to the same bytes take turns, in the order of their arrival. So no page shows the
 //! old bytes once a `read` can see the new. A page read waits without limit, so a change must never wait for a page. A
 //! change waits only for a while, and the read that it overtakes starts again.
+//!
+//! There is one exception. A change can wait for a lease, behind a recall that a truncate holds up until its page has been
+//! read. That read *passes* the change, which then drops its pages once more. Until then no `read` shows its bytes.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -54,12 +57,30 @@ struct Entry {
     /// For a read: how long a change waits for it, and whether one has stopped waiting.
     patience: Duration,
     is_overtaken: bool,
+    /// For a change: a read has passed it.
+    is_passed: bool,
+}
+
+/// What ends a page read's wait for changes.
+#[derive(Clone, Copy)]
+pub struct ReadWait<'read> {
+    pub interrupt: &'read Interrupt,
+    /// Whether those changes may be waiting for this read.
+    pub must_pass: &'read dyn Fn() -> bool,
 }
 
 impl Table {
     fn new_entry(&mut self, inode: InodeId, node: u64, bytes: &Range<u64>, patience: Duration) -> Entry {
         self.latest += 1;
-        Entry { number: self.latest, inode, node, bytes: bytes.clone(), patience, is_overtaken: false }
+        Entry {
+            number: self.latest,
+            inode,
+            node,
+            bytes: bytes.clone(),
+            patience,
+            is_overtaken: false,
+            is_passed: false,
+        }
     }
 }
 
@@ -74,8 +95,49 @@ impl Entry {
 }
 
 impl PageReads {
-    /// Runs `change` once the earlier reads of `bytes` have ended, and holds back later ones.
-    pub fn exclude<T>(&self, inode: InodeId, node: u64, bytes: &Range<u64>, change: impl FnOnce() -> T) -> T {
+    /// Runs `drop_pages` and `change` once the earlier reads of `bytes` have ended, and holds back later ones.
+    pub fn exclude<T>(
+        &self,
+        inode: InodeId,
+        node: u64,
+        bytes: &Range<u64>,
+        drop_pages: impl Fn() -> Result<()>,
+        change: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let mut numbers = [self.begin_change(inode, node, bytes); 2];
+        let mut outcome = drop_pages().and_then(|()| change());
+        let mut table = self.table.lock();
+        if table.changes.iter().any(|change| change.number == numbers[0] && change.is_passed) {
+            outcome = MutexGuard::unlocked(&mut table, || {
+                numbers[1] = self.begin_change(inode, node, bytes);
+                drop_pages().and(outcome)
+            });
+        }
+        table.changes.retain(|change| !numbers.contains(&change.number));
+        self.ended.notify_all();
+        outcome
+    }
+
+    /// Call before a `read` shows `bytes`. Returns once no page has older ones.
+    pub fn await_passed_changes(
+        &self,
+        inode: InodeId,
+        bytes: &Range<u64>,
+        mut before_waiting: impl FnMut(),
+    ) -> Result<()> {
+        let mut table = self.table.lock();
+        let number = table.latest + 1;
+        while table.changes.iter().any(|change| change.is_passed && change.precedes(number, inode, bytes)) {
+            if Interrupt::current().is_raised() {
+                return Err(Errno::INTR);
+            }
+            MutexGuard::unlocked(&mut table, &mut before_waiting);
+            self.ended.wait_for(&mut table, POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    fn begin_change(&self, inode: InodeId, node: u64, bytes: &Range<u64>) -> u64 {
         let mut table = self.table.lock();
         let entry = table.new_entry(inode, node, bytes, Duration::ZERO);
         let number = entry.number;
@@ -85,11 +147,7 @@ impl PageReads {
         let must_wait = |table: &mut Table| table.reads.iter().any(is_awaited);
         self.ended.wait_while_for(&mut table, must_wait, patience.unwrap_or_default());
         table.reads.iter_mut().for_each(|read| read.is_overtaken |= is_awaited(read));
-        drop(table);
-        let outcome = change();
-        self.table.lock().changes.retain(|change| change.number != number);
-        self.ended.notify_all();
-        outcome
+        number
     }
 
     /// Has drops go around `bytes` while `read` runs, and repeats it if a change overtakes it.
@@ -98,7 +156,7 @@ impl PageReads {
         inode: InodeId,
         node: u64,
         bytes: Range<u64>,
-        interrupt: &Interrupt,
+        wait: ReadWait,
         mut read: impl FnMut() -> Result<T>,
     ) -> Result<T> {
         let (mut table, mut patience) = (self.table.lock(), FIRST_PATIENCE);
@@ -106,11 +164,18 @@ impl PageReads {
             let entry = table.new_entry(inode, node, &bytes, patience);
             let number = entry.number;
             table.reads.push(entry);
-            let must_wait = |table: &Table| table.changes.iter().any(|it| it.precedes(number, inode, &bytes));
-            while must_wait(&table) && !interrupt.is_raised() {
-                self.ended.wait_for(&mut table, INTERRUPT_INTERVAL);
+            let is_awaited = |change: &Entry| change.precedes(number, inode, &bytes);
+            let mut has_passed = false;
+            while !has_passed && table.changes.iter().any(is_awaited) && !wait.interrupt.is_raised() {
+                self.ended.wait_while_for(
+                    &mut table,
+                    |it| it.changes.iter().any(is_awaited),
+                    INTERRUPT_INTERVAL,
+                );
+                has_passed = MutexGuard::unlocked(&mut table, wait.must_pass);
             }
-            let outcome = if must_wait(&table) {
+            table.changes.iter_mut().for_each(|change| change.is_passed |= has_passed && is_awaited(change));
+            let outcome = if !has_passed && table.changes.iter().any(is_awaited) {
                 Err(Errno::INTR)
             } else {
                 MutexGuard::unlocked(&mut table, &mut read)
@@ -131,14 +196,14 @@ impl PageReads {
         inode: InodeId,
         node: u64,
         bytes: Range<u64>,
-        interrupt: &Interrupt,
+        wait: ReadWait,
         mut read: impl FnMut() -> Result<T>,
     ) -> Result<T> {
         let mut has_turn = false;
-        let outcome = self.serve(inode, node, bytes, interrupt, || {
+        let outcome = self.serve(inode, node, bytes, wait, || {
             let mut turns = self.turns.lock();
             while !has_turn && !turns.insert(inode) {
-                if interrupt.is_raised() {
+                if wait.interrupt.is_raised() {
                     return Err(Errno::INTR);
                 }
                 self.turn_ended.wait_for(&mut turns, INTERRUPT_INTERVAL);
@@ -211,17 +276,28 @@ mod tests {
     const FILE: InodeId = InodeId(7);
     const PAGE: Range<u64> = 0..4096;
 
+    fn serve(reads: &PageReads, must_pass: bool, read: impl FnMut() -> Result<u64>) -> Result<u64> {
+        reads.serve(
+            FILE,
+            7,
+            PAGE,
+            ReadWait { interrupt: &Interrupt::default(), must_pass: &|| must_pass },
+            read,
+        )
+    }
+
     #[test]
     fn no_page_is_read_under_a_stalled_change() {
         let (reads, version) = (PageReads::default(), AtomicU64::new(1));
-        let read = || reads.serve(FILE, 7, PAGE, &Interrupt::default(), || Ok(version.load(Relaxed)));
+        let read = || serve(&reads, false, || Ok(version.load(Relaxed)));
         std::thread::scope(|scope| {
-            let reader = reads.exclude(FILE, 7, &PAGE, || {
+            let change = || {
                 let reader = scope.spawn(read);
                 std::thread::sleep(FIRST_PATIENCE * 5 / 4);
                 version.store(2, Relaxed);
-                reader
-            });
+                Ok(reader)
+            };
+            let reader = reads.exclude(FILE, 7, &PAGE, || Ok(()), change).unwrap();
             assert_eq!(reader.join().unwrap(), Ok(2));
         });
     }
@@ -232,10 +308,27 @@ mod tests {
         let read = || {
             let seen = version.load(Relaxed);
             if seen == 1 {
-                reads.exclude(FILE, 7, &PAGE, || version.store(2, Relaxed));
+                reads.exclude(FILE, 7, &PAGE, || Ok(()), || Ok(version.swap(2, Relaxed)))?;
             }
             Ok(seen)
         };
-        assert_eq!(reads.serve(FILE, 7, PAGE, &Interrupt::default(), read), Ok(2));
+        assert_eq!(serve(&reads, false, read), Ok(2));
+    }
+
+    #[test]
+    fn no_read_shows_a_passed_change_before_the_old_page_has_gone() {
+        let (reads, page) = (PageReads::default(), AtomicU64::new(0));
+        let drop_page = || {
+            std::thread::sleep(INTERRUPT_INTERVAL);
+            page.store(0, Relaxed);
+            Ok(())
+        };
+        let read_and_load = || reads.await_passed_changes(FILE, &PAGE, || ()).map(|()| page.load(Relaxed));
+        std::thread::scope(|scope| {
+            let change =
+                || serve(&reads, true, || Ok(page.swap(1, Relaxed))).map(|_| scope.spawn(read_and_load));
+            let reader = reads.exclude(FILE, 7, &PAGE, drop_page, change).unwrap();
+            assert_eq!(reader.join().unwrap(), Ok(0));
+        });
     }
 }

@@ -22,7 +22,7 @@ pub struct Files {
     /// By node. Locked before `nodes`.
     table: Mutex<HashMap<u64, Box<KernelFile>>>,
     records: Records,
-    page_reads: Arc<PageReads>,
+    pub page_reads: Arc<PageReads>,
     pub read_buffers: Arc<ReadBuffers>,
 }
 

@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use catena_client::{InodeId, Interrupt};
+use catena_client::InodeId;
 use rustix::io::{Errno, Result};
 
 use super::Files;
 use crate::fuse::{drop_usable_pages, with_extensible_deadline};
 use crate::kernel::file::INFLATED_SIZE;
+use crate::kernel::page_reads::ReadWait;
 
 /// A change fails once the drop before it has had no write-back answered for this long.
 const MAX_STALL: Duration = Duration::from_secs(60);
@@ -27,7 +28,7 @@ impl Files {
         inode: InodeId,
         node: u64,
         bytes: Range<u64>,
-        interrupt: &Interrupt,
+        wait: ReadWait,
         mut read: impl FnMut() -> Result<T>,
     ) -> Result<T> {
         self.change(node, |file| file.has_pages = true);
@@ -38,13 +39,13 @@ impl Files {
             read()
         };
         if self.aliases_with_pages(inode, node).is_empty() {
-            let outcome = self.page_reads.serve(inode, node, bytes.clone(), interrupt, &mut read);
+            let outcome = self.page_reads.serve(inode, node, bytes.clone(), wait, &mut read);
             // An alias's first read may have gone around this one.
             if self.aliases_with_pages(inode, node).is_empty() {
                 return outcome;
             }
         }
-        self.page_reads.serve_in_turn(inode, node, bytes.clone(), interrupt, || {
+        self.page_reads.serve_in_turn(inode, node, bytes.clone(), wait, || {
             for alias in self.aliases_with_pages(inode, node) {
                 self.page_reads.drop_other_pages(&self.device, alias, &bytes);
             }
@@ -183,9 +184,7 @@ impl Files {
         bytes: Range<u64>,
         change: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        self.page_reads.exclude(inode, node, &bytes, || {
-            self.drop_for_change(self.nodes_with_pages(inode), &bytes)?;
-            change()
-        })
+        let drop_pages = || self.drop_for_change(self.nodes_with_pages(inode), &bytes);
+        self.page_reads.exclude(inode, node, &bytes, drop_pages, change)
     }
 }
