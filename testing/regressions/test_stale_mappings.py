@@ -35,7 +35,6 @@ def expect_no_old_bytes(mapping: Mapping, offset: int) -> None:
     expect(found != OLD, "a load gives the old bytes after another host's synced write")
 
 
-@known_issue("read-only-mapping-outlives-its-mount")
 def test_a_read_only_mapping_gives_no_old_bytes_after_an_orderly_stop_of_its_mount(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")

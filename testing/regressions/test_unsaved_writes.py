@@ -53,7 +53,6 @@ def test_a_long_append_whose_host_dies_is_whole_or_absent(lab: Lab) -> None:
     expect(size in (0, length), f"the log has {size} bytes of the record")
 
 
-@known_issue("sigterm-during-a-remount-loses-stores")
 def test_sigterm_during_a_remount_saves_the_stores(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("array")

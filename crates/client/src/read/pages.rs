@@ -162,11 +162,11 @@ impl Client {
         self.core.drop_pages_of(|_| true)
     }
 
-    /// Has the stores to all mappings written back, and lets no more pages be read. Call it before [`Self::shutdown`],
+    /// Has all mapped pages written back and dropped, and lets no more be read. Call it before [`Self::shutdown`],
     /// while write-backs are still served.
     pub fn end_stores(&self) -> Result<()> {
         self.core.refuses_pages.store(true, SeqCst);
-        self.core.drop_pages_of(|state| state.writable_opens > 0)
+        self.drop_open_pages()
     }
 
     /// Waits until the pages that have outlived their lease, if any, have been dropped.

@@ -199,6 +199,8 @@ struct Supervisor {
     /// The mount must stop: a signal has come, here or to the serving process, or it has been unmounted.
     is_stopping: bool,
     is_unmounted: bool,
+    /// The old process has been told to hand over. Only a process that serves can save the stores, so a stop waits for one.
+    is_handing_over: bool,
     has_lost_syncfs: bool,
     backoff: Backoff,
     oom_score_adjustment: Option<i32>,
@@ -225,6 +227,7 @@ impl Supervisor {
             has_been_signalled: false,
             is_stopping: false,
             is_unmounted: false,
+            is_handing_over: false,
             has_lost_syncfs: false,
             backoff: Backoff::default(),
             oom_score_adjustment: oom_score.and_then(|text| text.trim().parse().ok()),
@@ -282,13 +285,17 @@ impl Supervisor {
         }
     }
 
+    fn must_stop_now(&self) -> bool {
+        self.is_unmounted || (self.is_stopping && !self.is_handing_over)
+    }
+
     /// Waits for the next report, for as long as `go_on` succeeds. If the process ends instead, the error says how.
     fn await_report(&mut self, process: &mut Process, go_on: impl Fn() -> Result<()>) -> Result<Report> {
         loop {
             match self.next_event(process) {
                 Some(Event::Reported(report)) => return Ok(report),
                 Some(Event::Ended) => bail!("{}", self.end(process)),
-                None if self.is_stopping => bail!("the mount was asked to stop"),
+                None if self.must_stop_now() => bail!("the mount was asked to stop"),
                 None => go_on()?,
             }
         }
@@ -364,7 +371,7 @@ impl Supervisor {
         mount.check_can_recover().with_context(|| failure.to_string())?;
         // The successor gives up the leases before it can drop any page, and may not reach the cluster at all.
         self.watchdog.take().inspect(Watchdog::drop_pages);
-        while !self.is_stopping {
+        while !self.must_stop_now() {
             let Some(pause) = self.backoff.next_pause(Instant::now()) else {
                 return Err(
                     failure.context("the serving process keeps failing, so the file system was unmounted")
@@ -417,7 +424,7 @@ impl Supervisor {
             Err(error) => tracing::warn!("the serving process was not replaced: {error:#}"),
         }
         let restarted = if process.has_ended() { self.restart(process, mount) } else { Ok(()) };
-        self.standby = None;
+        (self.standby, self.is_handing_over) = (None, false);
         caller.answer(&outcome);
         restarted
     }
@@ -427,6 +434,7 @@ impl Supervisor {
         let mut successor =
             self.prepare_successor(process, mount, request).context("the new process did not start")?;
         self.replace_standby(process, &successor, mount);
+        self.is_handing_over = true;
         process.order(Order::HandOver {}, &[]);
         match self.await_report(process, || Ok(())) {
             Ok(Report::HandedOver {}) => {}
