@@ -26,14 +26,14 @@ from harness import (
 
 
 @pytest.mark.parametrize(
-    "mode", [os.O_RDONLY, pytest.param(os.O_RDWR, marks=known_issue("copy-was-made-twice", sometimes=True))]
+    ("mode", "length"), [(os.O_RDONLY, 64 * MIB), (os.O_RDWR, 64 * MIB), pytest.param(os.O_RDWR, 64 * MIB + 1, marks=known_issue("copy-was-made-twice", sometimes=True))]
 )
-def test_a_copy_is_made_once_although_its_target_gets_a_page(lab: Lab, mode: int) -> None:
+def test_a_copy_is_made_once_although_its_target_gets_a_page(lab: Lab, mode: int, length: int) -> None:
     lab.up()
-    (here, there), length = lab.paths("target"), 64 * MIB
+    here, there = lab.paths("target")
     write_file(lab.path(0, "source"), b"c" * length)
     write_file(here, b".", length + PAGE)
-    mapping, theirs = Mapping(os.open(here, mode), PAGE, length, writable=False), os.open(there, os.O_RDWR)
+    mapping, theirs = Mapping(os.open(here, mode), PAGE, 64 * MIB, writable=False), os.open(there, os.O_RDWR)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), os.open(here, os.O_WRONLY)
     copy = in_thread(os.copy_file_range, source, target, length)
     wait_until(lambda: os.pread(theirs, 1, 0) == b"c", "the copy has begun")

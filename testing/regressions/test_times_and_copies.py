@@ -55,10 +55,7 @@ def test_the_times_of_a_shared_file_stand_still_while_nobody_writes_it(lab: Lab)
         expect(moved == 0, f"with no write, mtime has moved by {moved} ns")
 
 
-@pytest.mark.parametrize(
-    "mode",
-    [os.O_WRONLY, pytest.param(os.O_RDWR, marks=known_issue("copy-into-a-once-mapped-file-tears-chunks"))],
-)
+@pytest.mark.parametrize("mode", [os.O_WRONLY, os.O_RDWR])
 def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped(
     lab: Lab, mode: int
 ) -> None:

@@ -1,8 +1,11 @@
 //! Serves `COPY_FILE_RANGE`.
 
+use std::ops::Range;
+
 use catena_client::{Handle, InodeId};
 use rustix::io::{Errno, Result};
 
+use super::sizes::is_inside_a_page;
 use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, InHeader, TransferIn, WriteOut};
@@ -17,6 +20,8 @@ use crate::split::steps::{CHUNK, StepReader, steps};
 
 /// A longer copy is answered short, so that its caller gets to see signals and to show progress.
 const MAX_COPY_BYTES: u64 = 256 << 20;
+/// The kernel then copies with ordinary writes. Unlike `ENOSYS`, this is not remembered for the next copy.
+const LEFT_TO_THE_KERNEL: Errno = Errno::OPNOTSUPP;
 
 impl Adapter {
     /// `cp` copies this way. The kernel's own fallback would go through the page cache, in small pieces.
@@ -33,7 +38,9 @@ impl Adapter {
         if target.0 == header.node && request.source_offset.abs_diff(request.target_offset) < request.length {
             return Err(Errno::INVAL);
         }
-        self.check_may_copy_into(target)?;
+        if self.may_be_stored_to(target) {
+            return Err(LEFT_TO_THE_KERNEL);
+        }
         if header.uid != 0 {
             self.client.clear_set_id_bits(target).errno()?;
         }
@@ -78,9 +85,9 @@ impl Adapter {
                 break;
             }
         }
-        self.check_may_copy_into(target)?;
         if copied > 0 {
             let end = request.target_offset + copied;
+            self.save_stores_during_copy(request.target_node, request.target_offset..end)?;
             self.sizes.show_written(request.target_node, Shown::Write { request: header.unique, end });
             self.sizes.change(request.target_node, |it| it.end_write(header.unique, end, false));
         }
@@ -123,12 +130,23 @@ impl Adapter {
         if copied == 0 && before_last_chunk == 0 { Err(AMBIGUOUS) } else { Ok(before_last_chunk) }
     }
 
-    /// After a copy the kernel discards the whole pages that it touched, with any stores to the rest of them. This error
-    /// has it copy with ordinary writes instead. Unlike `ENOSYS`, it is not remembered for the next copy.
-    fn check_may_copy_into(&self, target: InodeId) -> Result<()> {
-        let may_have_stores =
-            !self.files.nodes_with_pages(target).is_empty() && self.client.has_writable_follower(target);
-        if may_have_stores { Err(Errno::OPNOTSUPP) } else { Ok(()) }
+    /// After a copy the kernel discards the whole pages that it touched, with any stores to them.
+    fn may_be_stored_to(&self, target: InodeId) -> bool {
+        self.baselines.has_pages(target) && self.client.has_writable_follower(target)
+    }
+
+    /// For a target that has got its first page during the copy. Copying again could replace later writes, so that is the lesser
+    /// evil only if the kernel might discard stores to bytes that were never copied.
+    fn save_stores_during_copy(&self, node: u64, copied: Range<u64>) -> Result<()> {
+        let target = self.nodes.inode(node);
+        let splits_a_page = |edge| is_inside_a_page(edge) && self.baselines.may_have_page(target, node, edge);
+        if !self.may_be_stored_to(target) {
+            Ok(())
+        } else if splits_a_page(copied.start) || splits_a_page(copied.end) {
+            Err(LEFT_TO_THE_KERNEL)
+        } else {
+            self.files.drop_for_change(vec![node], &copied)
+        }
     }
 }
 

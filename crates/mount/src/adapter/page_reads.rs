@@ -42,6 +42,9 @@ impl Adapter {
         let may_be_fault = || self.inspections.run(header, call) != Some(SystemCall::Splice);
         self.kept_pages.note_page_read(inode, node, bytes.clone());
         self.windows.note_page_read(node, bytes.clone());
+        if self.client.is_open_for_writing(inode) {
+            self.baselines.expect(inode, node, &bytes);
+        }
         let mut lease = self.client.page_lease(handle).errno()?;
         let changes =
             ReadWait { interrupt: &interrupt, must_pass: &|| self.client.is_recall_kept_waiting(inode) };

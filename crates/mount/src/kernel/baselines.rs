@@ -16,6 +16,7 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -176,6 +177,31 @@ impl Baselines {
             }
         }
         Ok(saved)
+    }
+
+    /// Call when the kernel asks for the pages of `bytes`.
+    pub fn expect(&self, inode: InodeId, node: u64, bytes: &Range<u64>) {
+        let table = &mut *self.table.lock();
+        let blocks = &mut table.files.entry(inode).or_default().blocks;
+        let before = blocks.len();
+        for (key, _) in
+            positions(node, bytes.start).take((bytes.end - bytes.start).div_ceil(page_size() as u64) as usize)
+        {
+            blocks.entry(key).or_default().evictions = table.evictions;
+        }
+        table.blocks += blocks.len() - before;
+    }
+
+    /// Whether the kernel has asked for any page since the file was opened for writing. If not, nothing has been stored to it.
+    pub fn has_pages(&self, inode: InodeId) -> bool {
+        self.table.lock().files.contains_key(&inode)
+    }
+
+    /// The same for one node's page at `offset`. It can be true for that page's neighbours too.
+    pub fn may_have_page(&self, inode: InodeId, node: u64, offset: u64) -> bool {
+        let has_block =
+            |file: &File| positions(node, offset).take(1).any(|(key, _)| file.blocks.contains_key(&key));
+        self.table.lock().files.get(&inode).is_some_and(has_block)
     }
 
     /// Call before answering a request that gives the kernel these pages, or writes them back.
