@@ -97,7 +97,6 @@ def test_msync_through_a_read_only_descriptor_saves_another_hosts_write(lab: Lab
     expect((found := attempt(os.pread, file, PAGE, 0)) == NEW, f"after msync the file reads {found!r}")
 
 
-@known_issue("meta-restart-drops-a-healthy-hosts-stores", sometimes=True)
 def test_restarts_of_meta_drop_no_stores_of_hosts_that_share_a_file(lab: Lab) -> None:
     def keep_storing(path: Path, host: int, together: threading.Barrier) -> None:
         mapping = Mapping(file := os.open(path, os.O_RDWR), PAGE, host * MIB)
@@ -124,7 +123,6 @@ def test_restarts_of_meta_drop_no_stores_of_hosts_that_share_a_file(lab: Lab) ->
         expect(not failures, f"msync gives {failures}")
 
 
-@known_issue("schedule-drops-stores-to-a-truncated-file")
 def test_a_schedule_leaves_a_cut_off_host_its_stores_to_a_file_that_was_truncated(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("tree/array")

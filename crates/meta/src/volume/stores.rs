@@ -39,7 +39,13 @@ impl Volume {
 
     /// For a client that has no lease mode, while no other client can have written since it had one.
     fn keep_writers_out(&mut self, inode: InodeId, client: ClientId, and_readers: bool) {
-        if self.tree.file(inode).is_ok() && !self.tree.is_being_written(inode) && !is_guest(client) {
+        if !self.tree.is_being_written(inode) {
+            self.keep_new_writers_out(inode, client, and_readers);
+        }
+    }
+
+    fn keep_new_writers_out(&mut self, inode: InodeId, client: ClientId, and_readers: bool) {
+        if self.tree.file(inode).is_ok() && !is_guest(client) {
             self.edit_hold(inode, client, |hold| {
                 (hold.mode, hold.owes_stores) = (LeaseMode::Cached, and_readers)
             });
@@ -78,7 +84,15 @@ impl Volume {
         has_read_leases: bool,
     ) {
         let has_mode = self.hold_or_default(claim.inode, client).mode != LeaseMode::None;
-        if claim.may_have_stores && !has_mode && (has_read_leases || kept.mode == LeaseMode::Cached) {
+        if !claim.may_have_stores || has_mode {
+            return;
+        }
+        // A session that has never expired gives its lease up only with a request to write back, which only other such requests
+        // go ahead of. Pages that it has inherited, and has had no lease for, can be older.
+        let has_kept_its_turn = has_read_leases && claim.serial > Serial::default();
+        if has_kept_its_turn && self.tree.write_epochs.get(&claim.inode).is_some_and(|it| it.owned) {
+            self.keep_new_writers_out(claim.inode, client, true);
+        } else if has_read_leases || kept.mode == LeaseMode::Cached {
             self.keep_writers_out(claim.inode, client, kept.owes_stores);
         }
     }

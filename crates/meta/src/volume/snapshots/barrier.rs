@@ -127,14 +127,22 @@ impl Volume {
         result
     }
 
-    /// Whether [`Self::quiesce_members`] would take a write lease or appends from a session that has expired, and may yet
+    /// Whether [`Self::quiesce_members`] would take a lease or appends from a session that has expired, and may yet
     /// return. Even with every write synced, that would drop the stores to its mappings, and fail its descriptors.
     pub(super) fn has_member_with_expired_writer(&self) -> bool {
         let is_at_risk = |&&(inode, client): &&(InodeId, ClientId)| {
             self.tree.is_expired(client) && self.is_behind_barrier(inode)
         };
         let mut appenders = self.tree.early_appends.keys().filter(is_at_risk);
+        // The repair of a file that was truncated recalls its readers too.
+        let readers_of =
+            |&inode: &InodeId| self.leases.holders_of(inode, Right::Cached).map(move |it| (inode, it));
+        let members = self.tree.write_epochs.keys().filter(|&&inode| self.is_behind_barrier(inode));
+        let mut readers = members.flat_map(readers_of);
         self.tree.writers.iter().any(|writer| is_at_risk(&writer))
+            || readers.any(|(inode, client)| {
+                self.tree.is_expired(client) && self.hold_or_default(inode, client).was_writer
+            })
             || appenders.any(|&(inode, client)| {
                 self.backlogs.is_pending(inode) && self.may_have_early_appends(inode, client)
             })
