@@ -14,9 +14,13 @@ from harness import (
     MIB,
     PAGE,
     Lab,
+    Mapping,
     attempt,
+    eventually,
     expect,
     in_thread,
+    libc,
+    read_file,
     write_file,
 )
 
@@ -42,6 +46,32 @@ def test_the_kernel_grants_flock_on_a_directory_without_asking_the_mount(lab: La
     outcomes = [attempt(fcntl.flock, descriptor, EXCLUSIVE) for descriptor in (ours, neighbours)]
     expect(outcomes[0] is None, f"on a paused mount, flock gives {outcomes[0]!r}")
     expect(isinstance(outcomes[1], BlockingIOError), "the lock does not exclude its own host")
+
+
+def test_the_kernel_answers_getcwd_without_asking_the_mount(lab: Lab) -> None:
+    lab.up()
+    for name in ("running/job", "finished"):
+        lab.path(1, name).mkdir(parents=True)
+    os.chdir(lab.path(0, "running/job"))
+    os.rename(lab.path(1, "running/job"), lab.path(1, "finished/job"))
+    lab.do("pause", "mount-0")
+    found = attempt(os.getcwd)
+    lab.do("resume", "mount-0")
+    expect(found == str(lab.path(0, "running/job")), f"on a paused mount, getcwd gives {found!r}")
+    os.stat(".")
+    expect(os.getcwd() == str(lab.path(0, "finished/job")), "getcwd is still wrong after a request")
+
+
+def test_the_kernel_ends_syncfs_on_a_plain_mount_without_asking_it_or_saving_a_store(lab: Lab) -> None:
+    lab.up("--syncfs=false")
+    here, there = lab.paths("mapped")
+    write_file(here, b"old")
+    Mapping(descriptor := os.open(here, os.O_RDWR), PAGE).store(0, b"new")
+    lab.do("pause", "mount-0")
+    outcome = attempt(libc.syncfs, descriptor)
+    lab.kill("mount-0")
+    found = in_thread(read_file, there).result()
+    expect((outcome, found) == (0, b"old"), f"on a paused mount, syncfs gives {outcome!r} and leaves {found}")
 
 
 @pytest.mark.parametrize("place", ["local disk", "mount"])
@@ -72,3 +102,16 @@ def test_python_does_not_end_a_compressed_file_that_a_daemon_thread_keeps(lab: L
     except EOFError:
         return
     expect(path.stat().st_size == 0, f"the unclosed file reads as a complete one, with {found}")
+
+
+def test_a_load_of_a_cached_page_needs_no_process_of_the_mount(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"old")
+    mapping = Mapping(os.open(here, os.O_RDONLY), 3, writable=False)
+    assert mapping.load(0, 3) == b"old"
+    lab.do("pause", "mount-0")
+    write_file(there, b"new", 0)
+    expect(attempt(mapping.load, 0, 3) == b"old", "the kernel has let the page expire")
+    lab.do("resume", "mount-0")
+    expect(eventually(lambda: mapping.load(0, 3) == b"new"), "the mount runs again, and the page stays")
