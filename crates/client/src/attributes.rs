@@ -358,6 +358,10 @@ impl Core {
         inode.session.wait_until_connected()?;
         let mut state = inode.state.lock();
         let is_under_pages = self.is_under_modified_pages(inode, &mut state)?;
+        if is_under_pages {
+            // Their task may still be asking meta, behind a recall that this truncate holds up.
+            self.apply_write_backs(inode, &mut state)?;
+        }
         // Without ownership, earlier write-backs can be applied only after the drop.
         inode.await_write_backs_while(&mut state, |state| !is_under_pages || state.owner.is_some())?;
         if changes.size.is_some() {

@@ -218,7 +218,10 @@ impl Core {
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
             // Without the ownership that is being recalled, the pages would be dropped for a mere reader.
             let is_becoming_owner = |state: &mut State| {
-                recall.may_stay_cached && state.mode == LeaseMode::Cached && state.acquirers > 0
+                recall.may_stay_cached
+                    && state.mode == LeaseMode::Cached
+                    && state.acquirers > 0
+                    && state.serial < recall.serial
             };
             inode.changed.wait_while_until(&mut state, is_becoming_owner, Instant::now() + MAX_RESUME_WAIT);
             let is_resuming = |state: &mut State| state.resuming_writers > 0;

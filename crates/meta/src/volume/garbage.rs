@@ -181,7 +181,7 @@ impl Volume {
     /// Goes ahead of the calls that wait on the file, or its readers could take it back for ever.
     pub(super) fn attempt_trim(&mut self, inode: InodeId) {
         if self.cleanup.about_to_trim.remove(&inode) && self.has_idle_dirty_tail(inode) {
-            match self.quiesce(inode, None) {
+            match self.quiesce_to_repair(inode) {
                 Ok(()) => _ = self.repair(inode, Taint::DirtyTail),
                 Err(_) => _ = self.cleanup.about_to_trim.insert(inode),
             }

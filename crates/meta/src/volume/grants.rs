@@ -69,11 +69,7 @@ impl Volume {
         let status = if want == Want::Status { self.owners_status(context, inode)? } else { None };
         let mode = match want {
             Want::Name | Want::Status => self.free_mode(client, inode),
-            Want::Read | Want::Cache | Want::Map | Want::WriteBack
-                if self.is_kept_by_truncate(inode, client) =>
-            {
-                None
-            }
+            _ if self.may_hold_up_own_recall(inode, client, want) => None,
             _ => Some(self.wanted_mode(context, inode, want)?),
         };
         let mut info = self.grant(client, inode, mode);

@@ -228,7 +228,7 @@ impl Volume {
             return Ok(());
         }
         self.jobs.last_failure(inode)?;
-        self.stop_writers(inode, None)?;
+        self.stop_writers(inode, &self.expired_mappers(inode))?;
         self.start_repair(inode);
         if self.jobs.is_busy(inode) { Err(self.waiters.block(inode)) } else { Ok(()) }
     }

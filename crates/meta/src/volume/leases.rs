@@ -76,8 +76,6 @@ pub struct Hold {
     /// The sequence number of the call that last set `is_appender`.
     pub appender_call: u64,
     pub is_writer: bool,
-    /// It was a writer when its session expired.
-    pub was_writer: bool,
     /// The number of the report that last set `is_writer`.
     pub writer_report: u64,
     /// See [`Release::long_write_report`].
@@ -93,8 +91,7 @@ impl Hold {
         let mode = if self.mode.epoch().is_some() || may_have_stores { self.mode } else { LeaseMode::None };
         let mode_granted = if mode == LeaseMode::Cached { self.mode_granted } else { Serial::default() };
         let Self { owes_stores, is_new_owner, .. } = *self;
-        let was_writer = self.is_writer;
-        *self = Self { mode, mode_granted, owes_stores, is_new_owner, was_writer, ..Self::default() };
+        *self = Self { mode, mode_granted, owes_stores, is_new_owner, ..Self::default() };
     }
 
     pub fn end_mode(&mut self) {

@@ -37,6 +37,11 @@ impl Volume {
             && matches!(self.hold_or_default(inode, client).mode, LeaseMode::Cached | LeaseMode::Owned(_))
     }
 
+    /// The expired sessions that keep a cached lease only as proof that nobody has written since their stores.
+    pub(super) fn expired_mappers(&self, inode: InodeId) -> Vec<ClientId> {
+        self.leases.holders_of(inode, Right::Cached).filter(|&it| self.tree.is_expired(it)).collect()
+    }
+
     /// For a client that has no lease mode, while no other client can have written since it had one.
     fn keep_writers_out(&mut self, inode: InodeId, client: ClientId, and_readers: bool) {
         if !self.tree.is_being_written(inode) {
@@ -141,11 +146,16 @@ impl Volume {
         })
     }
 
-    /// Whether the client answers a recall only once its kernel has finished a truncate, which waits for its page reads. One
-    /// of those may have asked for a lease before the truncate got one, and is then told to use that.
-    pub(super) fn is_kept_by_truncate(&self, inode: InodeId, client: ClientId) -> bool {
+    /// Whether the answer to a recall may be waiting for this request of the same client, because a truncate waits for its
+    /// page reads. One of those may have asked before another call got the ownership, and is then told to use that.
+    pub(super) fn may_hold_up_own_recall(&self, inode: InodeId, client: ClientId, want: Want) -> bool {
         let hold = self.hold_or_default(inode, client);
-        hold.mode_recalled && hold.epoch_of_truncate.map(LeaseMode::Owned) == Some(hold.mode)
+        let (true, LeaseMode::Owned(epoch)) = (hold.mode_recalled, hold.mode) else { return false };
+        match want {
+            Want::Cache | Want::Map => true,
+            Want::Read | Want::WriteBack => hold.epoch_of_truncate == Some(epoch),
+            _ => false,
+        }
     }
 
     fn changes_size(&self, waiter: &Waiter) -> bool {

@@ -129,15 +129,31 @@ impl Volume {
 
     /// Succeeds once nobody reads or writes the file, except that `spared` may keep it cached.
     pub(super) fn quiesce(&mut self, inode: InodeId, spared: Option<ClientId>) -> Attempt {
+        self.quiesce_sparing(inode, spared.as_slice())
+    }
+
+    /// As [`Self::quiesce`], for a repair or a snapshot, which change no byte of the file.
+    pub(super) fn quiesce_to_repair(&mut self, inode: InodeId) -> Attempt {
+        self.quiesce_sparing(inode, &self.expired_mappers(inode))
+    }
+
+    fn quiesce_sparing(&mut self, inode: InodeId, spared: &[ClientId]) -> Attempt {
         let drained = self.drain_backlog(inode);
-        self.recall(inode, Right::MODES, spared).and(drained)?;
+        self.recall_modes(inode, spared).and(drained)?;
         self.stop_writers(inode, spared)?;
         self.decide_proposal(inode)
     }
 
+    /// Succeeds once nobody has a lease mode, except that the `spared` may keep `Cached`.
+    pub(super) fn recall_modes(&mut self, inode: InodeId, spared: &[ClientId]) -> Attempt {
+        self.recall_unless(inode, Right::MODES, |right, client| {
+            right == Right::Cached && spared.contains(&client)
+        })
+    }
+
     /// As [`Self::quiesce`], but appends may remain to be written afterwards.
-    pub(super) fn stop_writers(&mut self, inode: InodeId, spared: Option<ClientId>) -> Attempt {
-        self.recall(inode, Right::MODES, spared)?;
+    pub(super) fn stop_writers(&mut self, inode: InodeId, spared: &[ClientId]) -> Attempt {
+        self.recall_modes(inode, spared)?;
         if self.jobs.is_busy(inode) {
             return Err(self.waiters.block(inode));
         }

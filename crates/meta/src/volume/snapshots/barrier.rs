@@ -17,7 +17,6 @@ use catena_wire::meta::{Error, Kind, Operation, VolumeId, Want};
 
 use super::changed_entries;
 use crate::tree::{MemberSet, Taint, Tree};
-use crate::volume::leases::Right;
 use crate::volume::waiters::Waiter;
 use crate::volume::{Attempt, AttemptError, Volume};
 
@@ -112,11 +111,11 @@ impl Volume {
             if unrepaired.len() > MAX_REPAIRS_AT_ONCE { Err(self.wait_for_time()) } else { Ok(()) };
         // All at once, or a slow reader would delay each group of repairs. The barrier withholds new leases.
         if self.barriers.current.as_mut().is_some_and(|it| !replace(&mut it.has_recalled_readers, true)) {
-            unrepaired.iter().for_each(|&inode| _ = self.recall(inode, Right::MODES, None));
+            unrepaired.iter().for_each(|&inode| _ = self.recall_modes(inode, &self.expired_mappers(inode)));
         }
         unrepaired.truncate(MAX_REPAIRS_AT_ONCE);
         for inode in unrepaired.into_iter().chain(in_use) {
-            match self.quiesce(inode, None).and_then(|()| self.repair(inode, Taint::DirtyTail)) {
+            match self.quiesce_to_repair(inode).and_then(|()| self.repair(inode, Taint::DirtyTail)) {
                 Ok(()) if !self.tree.write_epochs.contains_key(&inode) => {}
                 Ok(()) => result = Err(AttemptError::Wait(inode)),
                 // The call parks on the last file, whose recall went out last, so that it is seldom woken in vain.
@@ -127,22 +126,14 @@ impl Volume {
         result
     }
 
-    /// Whether [`Self::quiesce_members`] would take a lease or appends from a session that has expired, and may yet
+    /// Whether [`Self::quiesce_members`] would take a write lease or appends from a session that has expired, and may yet
     /// return. Even with every write synced, that would drop the stores to its mappings, and fail its descriptors.
     pub(super) fn has_member_with_expired_writer(&self) -> bool {
         let is_at_risk = |&&(inode, client): &&(InodeId, ClientId)| {
             self.tree.is_expired(client) && self.is_behind_barrier(inode)
         };
         let mut appenders = self.tree.early_appends.keys().filter(is_at_risk);
-        // The repair of a file that was truncated recalls its readers too.
-        let readers_of =
-            |&inode: &InodeId| self.leases.holders_of(inode, Right::Cached).map(move |it| (inode, it));
-        let members = self.tree.write_epochs.keys().filter(|&&inode| self.is_behind_barrier(inode));
-        let mut readers = members.flat_map(readers_of);
         self.tree.writers.iter().any(|writer| is_at_risk(&writer))
-            || readers.any(|(inode, client)| {
-                self.tree.is_expired(client) && self.hold_or_default(inode, client).was_writer
-            })
             || appenders.any(|&(inode, client)| {
                 self.backlogs.is_pending(inode) && self.may_have_early_appends(inode, client)
             })

@@ -98,3 +98,36 @@ fn a_truncate_that_cannot_be_ordered_is_refused_and_keeps_others_out() {
         assert_eq!(rig.stat(inode).size, CHUNK);
     }
 }
+
+#[test]
+fn an_owners_request_for_pages_does_not_wait_for_its_own_recall() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", CHUNK);
+    rig.call(A, acquire(inode, Want::WriteBack)).unwrap();
+    rig.peer(A).behaviour = Behaviour::Manual;
+    let rival = rig.send(B, acquire(inode, Want::Map));
+    assert!(rig.wait(rival, 2 * TICK).is_none());
+    for want in [Want::Cache, Want::Map] {
+        let page_read = rig.send(A, acquire(inode, want));
+        assert!(
+            matches!(rig.wait(page_read, 2 * TICK), Some(Ok(Reply::InodeInfo(it))) if it.grant.is_none())
+        );
+    }
+}
+
+#[test]
+fn a_failover_leaves_a_mount_its_turn_behind_another_hosts_write_back() {
+    for has_had_a_lease in [true, false] {
+        let (mut rig, inode) = mapped();
+        let serial =
+            if has_had_a_lease { rig.info(MOUNTS[0], acquire(inode, Want::Cache)).serial } else { Serial(0) };
+        rig.volume.take_mode(inode, MOUNTS[0], false);
+        rig.call(A, acquire(inode, Want::WriteBack)).unwrap();
+        rig.fail_over();
+        let overtaken = rig.rejoin(MOUNTS[0], vec![Claim { serial, ..with_stores(inode)[0] }]).overtaken;
+        assert_eq!(overtaken.is_empty(), has_had_a_lease);
+        [A, B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+        let write = rig.send(B, acquire(inode, Want::Own));
+        assert_eq!(rig.wait(write, 8 * TICK).is_none(), has_had_a_lease);
+    }
+}
