@@ -14,7 +14,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An old meta leader deleted the chunks of restored files](old-leader-deleted-restored-files.md) | lost data |
 | [After a restore, a file that was replaced by rename has lost both its versions](restore-loses-a-file-replaced-by-rename.md) | lost data |
 | [A restore replaced a running volume if the manager restarted](restore-replaced-a-running-volume.md) | lost data |
-| [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
 | [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
 | [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
@@ -27,7 +26,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The lists of damaged files can name intact ones](lists-of-damaged-files-name-intact-ones.md) | wrong answer |
 | [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
 | [Release 0.2.0's `catena trust --accept-data-loss` makes an upgraded cluster serve an old store](previous-trust-dismisses-witnesses.md) | wrong answer |
-| [A read-only mapping gives old bytes for ever after an orderly stop of its mount](read-only-mapping-outlives-its-mount.md) | wrong answer |
 | [`catena restore volume` lists a grafted volume's damaged files under other files' paths](restore-lists-paths-without-their-volume.md) | wrong answer |
 | [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
 | [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
@@ -42,7 +40,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Root with fewer capabilities than the supervisor can run `catena remount`](remount-needs-only-one-capability.md) | security |
 | [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
-| [An asynchronous overwrite, a truncate and a page fault hang a file](asynchronous-write-truncate-and-fault-deadlock.md) | hang or crash |
 | [One witness with a damaged record stops a volume](damaged-witness-stops-a-volume.md) | hang or crash |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks the directory that it is grafted in](down-volume-blocks-its-parent-directory.md) | hang or crash |
@@ -75,7 +72,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [A new manager forgets the preallocations of a volume that is down](manager-forgets-a-down-volumes-preallocations.md) | broken promise |
-| [A restart of meta drops a healthy host's stores](meta-restart-drops-a-healthy-hosts-stores.md) | broken promise |
 | [A chunk that meta is creating escapes a doubt](new-chunk-escapes-a-doubt.md) | broken promise |
 | [A file's new owner is refused through a descriptor from before the `chown`](new-owner-is-refused-through-an-old-descriptor.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
@@ -86,13 +82,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A second restore from one backup puts unchanged files in doubt](repeated-restore-puts-unchanged-files-in-doubt.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
-| [A scheduled snapshot drops a cut-off host's stores to a file that was once truncated](schedule-drops-stores-to-a-truncated-file.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
 | [Writes to a shared file take the room that was promised to other writers](shared-writes-take-promised-room.md) | broken promise |
 | [One small write ends a chunk's preallocation](small-write-ends-a-preallocation.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 | [A snapshot takes a volume so far past its limit on records that writes fail](snapshot-takes-a-volume-past-its-records.md) | broken promise |
-| [A stalled asynchronous read gives `EINTR` because its process maps another file](stalled-asynchronous-read-is-refused.md) | broken promise |
 | [The status is healthy with a dead etcd member](status-misses-a-dead-etcd-member.md) | broken promise |
 | [The status is healthy with all of a chain's copies in one failure domain](status-misses-copies-in-one-domain.md) | broken promise |
 | [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
@@ -152,6 +146,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
 | [A schedule stalled and showed no failure](schedule-stalled-without-a-word.md) | broken promise |
 | [Some stalls exceeded their targets, and one `EIO` is unexplained](some-stalls-exceed-their-targets.md) | broken promise |
+| [A stalled asynchronous read gives `EINTR` because its process maps another file](stalled-asynchronous-read-is-refused.md) | broken promise |
 | [Valid calls fail although nothing has failed](valid-calls-fail-with-no-fault.md) | broken promise |
 
 ## Kernel limit
@@ -259,6 +254,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Other hosts were not told of dropped writes if a grant overtook the owner's release](overtaken-release-hid-dropped-writes.md) | lost data |
 | [A host's own write called off a raise of the remembered size](own-write-called-off-a-raise.md) | lost data |
 | [The Python package could publish part of a file](package-has-gaps-around-signals-and-transactions.md) | lost data |
+| [In a PID namespace, no sync reported the bytes that a mapping had lost](pid-namespace-hid-bytes-lost-from-a-mapping.md) | lost data |
 | [Stores that an unlock had published vanished with no error](published-stores-vanish.md) | lost data |
 | [Python: an append left a zip archive unreadable](python-append-spoiled-a-zip-archive.md) | lost data |
 | [Python: a move between volumes dropped owners, times and extended attributes](python-move-dropped-attributes.md) | lost data |
@@ -288,6 +284,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A repeated move between volumes published a file with dropped writes](second-move-published-a-file-with-dropped-writes.md) | lost data |
 | [Two syncs of one descriptor and a crash could hide another host's dropped writes](second-sync-and-a-crash-hid-a-loss.md) | lost data |
 | [A partitioned host's write landed over the next lock holder's](shared-write-lands-after-its-lock-was-lost.md) | lost data |
+| [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
 | [An append during a mount's upgrade replaced another host's record](size-raised-after-the-handover.md) | lost data |
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
@@ -306,6 +303,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A volume that was newer than the restored table was erased](volume-newer-than-the-backup-was-erased.md) | lost data |
 | [A rename published a file whose write-back had died in a crash](write-back-lost-in-a-crash-not-reported.md) | lost data |
 | [A write-back put zeros over another host's synced bytes](write-back-put-zeros-over-synced-bytes.md) | lost data |
+| [A `write` dropped the page that a `read` was filling, and `msync` succeeded](write-dropped-the-page-that-a-read-was-filling.md) | lost data |
 | [A write into an unreadable block was acknowledged, and destroyed the block](write-into-unreadable-block-destroyed-it.md) | lost data |
 | [Writers of a shared file that were cut off together lost their unsynced slices](writers-cut-off-together-lost-their-slices.md) | lost data |
 | [An absentee's unfinished write was merged although the chain had begun a later one](absentees-write-was-merged-beneath-a-later-one.md) | wrong answer |
@@ -371,6 +369,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a listing left entries out if its directory was renamed meanwhile](python-scan-of-a-renamed-directory-left-entries-out.md) | wrong answer |
 | [Python: threads that iterated over one file lost and repeated lines](python-threads-lost-and-repeated-lines.md) | wrong answer |
 | [Python: a read into a mapping of the bytes that it read shifted them twice](read-into-a-mapping-of-its-own-bytes-shifted-them.md) | wrong answer |
+| [A read-only mapping gives old bytes for ever after an orderly stop of its mount](read-only-mapping-outlives-its-mount.md) | wrong answer |
 | [A read that races the end of a doubt gives old bytes, and its host caches them](read-races-the-end-of-a-doubt.md) | wrong answer |
 | [A refusal made an append of a repeated `RWF_NOAPPEND` write](refusal-made-an-append-of-a-noappend-write.md) | wrong answer |
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
@@ -446,6 +445,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The process aborted when it could not start a thread](abort-when-no-thread-starts.md) | hang or crash |
 | [Another cluster's manager took the store's term](another-clusters-manager-took-the-term.md) | hang or crash |
 | [Appends started again for ever while one server was out of reach](appends-started-again-for-ever.md) | hang or crash |
+| [An asynchronous overwrite, a truncate and a page fault hang a file](asynchronous-write-truncate-and-fault-deadlock.md) | hang or crash |
 | [A host that kept writing a file starved another host's rename of it](busy-writer-starved-a-rename.md) | hang |
 | [A program whose name is not ASCII could not be killed during an outage](caller-with-a-cut-name-could-not-be-killed.md) | hang or crash |
 | [A read waited for ever after the manager had used a chain's versions twice](chain-versions-were-used-twice.md) | hang or crash |
@@ -589,6 +589,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mapping could not be read while the drives were full](mapping-could-not-be-read-on-full-drives.md) | broken promise |
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |
 | [`catena lost-writes --merge` leaves the merged files in doubt](merged-file-stays-in-doubt.md) | broken promise |
+| [A restart of meta drops a healthy host's stores](meta-restart-drops-a-healthy-hosts-stores.md) | broken promise |
 | [A mount that was started on `.`, or through a link, could not reach its own files](mount-could-not-reach-itself.md) | broken promise |
 | [A mount that an earlier build had started with `--syncfs` could not be upgraded](mount-with-syncfs-could-not-be-upgraded.md) | broken promise |
 | [`open` gave `ESTALE` after another host had renamed the file and moved its directory](open-after-a-failed-move-gave-estale.md) | broken promise |
@@ -622,6 +623,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A schedule deletes a snapshot after `--stop` has returned](schedule-deletes-a-snapshot-after-it-is-stopped.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's pending appends](schedule-drops-a-cut-off-hosts-appends.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's writes](schedule-drops-a-cut-off-hosts-writes.md) | broken promise |
+| [A scheduled snapshot drops a cut-off host's stores to a file that was once truncated](schedule-drops-stores-to-a-truncated-file.md) | broken promise |
 | [Schedules of removed directories use up the limit](schedules-of-removed-directories-use-up-the-limit.md) | broken promise |
 | [`sendfile` into a file that another host has extended gives `EINTR`](sendfile-into-a-file-was-refused.md) | broken promise |
 | [A signal interrupted an unlock](signal-interrupted-an-unlock.md) | broken promise |

@@ -8,9 +8,9 @@
 
 **Cause.** `has_pages` is never cleared (`mount/src/kernel/files/pages.rs`). So each copy gets `EOPNOTSUPP` (`mount/src/adapter/copy.rs`), and the kernel copies in small writes.
 
-**Fix.** The mount serves the copy itself unless the target is open with `O_RDWR`, which a writable mapping needs. It drops the pages first, as for a write.
-An earlier fix served every copy of whole pages, and so could [discard a store](kernel-discards-a-store-after-a-copy-or-a-punch.md).
+**Fix.** A writable mapping needs a descriptor with `O_RDWR`, and keeps it open. So the mount serves the copy itself unless the target has such a descriptor, and has had a page read since this host last had it closed for writing.
+It drops the pages first, as for a write. An earlier fix served every copy of whole pages, and so could [discard a store](kernel-discards-a-store-after-a-copy-or-a-punch.md).
 
-**What remains.** A target that has been mapped and is open with `O_RDWR`. The mount is not told when a mapping ends.
+**What remains.** A target that has stayed open with `O_RDWR` since it was mapped. `fuse_vma_close` sends no request (`fs/fuse/file.c:2568` in Linux 6.12.124), so the mount must assume that the mapping is still there.
 
-**Test.** `test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped` in `testing/regressions/test_times_and_copies.py`. Its case with `O_RDWR` is expected to fail.
+**Test.** `test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped` in `testing/regressions/test_times_and_copies.py`. Its case in which the target stays open is expected to fail.

@@ -8,8 +8,9 @@
 
 **Cause.** The mount answered `EOPNOTSUPP` after it had copied, to keep the kernel from discarding stores. The kernel then copied everything again.
 
-**Fix.** A mapping that cannot be written no longer causes that.
+**Fix.** A mapping that cannot be written no longer causes that. Nor does a page that the copy has replaced whole, or has not touched: the mount has the stores written back, and the copy succeeds.
 
-**What remains.** A target that is open with `O_RDWR`, and gets its first page during the copy.
+**What remains.** A copy that begins or ends inside a page, if a target that is open with `O_RDWR` gets its first page within 128 KiB of there during the copy.
+Succeeding would let the kernel [discard stores](kernel-discards-a-store-after-a-copy-or-a-punch.md) to bytes that were never copied.
 
-**Test.** `test_a_copy_is_made_once_although_its_target_gets_a_page` in `testing/regressions/test_calls_beside_mappings.py`. Its case with `O_RDWR` is expected to fail.
+**Test.** `test_a_copy_is_made_once_although_its_target_gets_a_page` in `testing/regressions/test_calls_beside_mappings.py`. Its case that ends inside the page is expected to fail.

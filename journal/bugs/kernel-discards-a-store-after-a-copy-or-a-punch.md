@@ -9,6 +9,9 @@
 **Cause.** When the caller runs, the kernel discards the copy's whole pages (`truncate_inode_pages_range`), or zeroes the punched range (`truncate_pagecache_range`). The mount lets the page be read before that.
 
 **Fix.** None has been built. Holding the page read back does not help, because the caller then waits for that page, and the faulting thread gets it first. Failing the read gives `SIGBUS`.
-The mount could keep such a page, as it does for reads into mappings, and fail the next sync.
+The mount could keep such a page, as it does for reads into mappings, and fail the next sync. But its `splice` would be a third party to the same race, and a punch zeroes the evidence.
+
+**The kernel's part.** In Linux 6.12.124 those calls are at `fs/fuse/file.c:3359` and `:3250`, and follow every successful answer. A local file system keeps faults out meanwhile with `filemap_invalidate_lock`.
+FUSE takes that lock only for a punch under DAX (line 3197), and a comment in `__fuse_copy_file_range` admits the loss.
 
 **Test.** `test_a_store_just_after_a_copy_or_a_punch_is_kept` in `testing/regressions/test_calls_beside_mappings.py` is expected to fail, though not in every run.

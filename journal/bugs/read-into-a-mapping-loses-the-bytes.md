@@ -14,12 +14,13 @@ out of the file. The mount had pages dropped at every `open`, and at every chang
 
 After a drop or a write-back, the mount inspects each thread's next read. If its buffer is in a mapping whose pages have been dropped meanwhile, the read fails with `EINTR` and can be repeated.
 An asynchronous read's buffer cannot be found. But a pin marks the page as modified, so a drop must first write it back. If the caller maps the file, the mount holds that write-back until the read has been answered,
-and then fetches the page again (`FUSE_NOTIFY_RETRIEVE`). A read that outlasts the hold fails with `EINTR`. The code is `mount/src/kernel/read_buffers.rs`.
+and then fetches the page again (`FUSE_NOTIFY_RETRIEVE`). A read that outlasts the hold fails with `EINTR` if the page has gone. The code is `mount/src/kernel/read_buffers.rs`.
 
 On a badly overloaded machine, `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` once reported a loss with `EIO`. It has not been reproduced. Reading the code shows one way to it.
 A write-back between the pin and the reply leaves the page clean, and only the caller marks it as modified again, when it next runs. Drops waited for the reply alone, so one could take the filled page from a caller that had no core.
 They now wait until that caller has run. In that test, the other host's reads also no longer drop anything.
-With asynchronous reads, that test still gave `EIO` in some runs on two overloaded cores. The cause has not been traced.
+With asynchronous reads, that test still gave `EIO` in one run of eight on two overloaded cores. A trace of every drop showed a recall that was answered under a cached lease, which no reader recalls.
+So it had overtaken the grant of the ownership that it was for. Such a recall now waits up to 1 s for that grant, and the pages stay (`client/src/lease.rs`).
 
 **Cost.** While files are being written through mappings, reads on that host can take an inspection each, which reads the caller's `/proc/PID/maps`. A drop can wait 5 s for a stalled asynchronous read.
 
@@ -35,8 +36,8 @@ Failing the next sync on that suspicion would fail ordinary stores in the same w
 A [`write` on the same host](write-dropped-the-page-that-a-read-was-filling.md) is a case of its own.
 
 **Reporting the loss.** `splice` gives a pipe a reference to a cached page, which outlives the drop and shows what a read puts there later.
-When a write-back has an unchanged page, a thread of the mount opens the file through the mount point, and *keeps* that write-back's pages and the following ones in a pipe (`mount/src/kernel/kept_pages.rs`).
-It also keeps modified pages, for half as long, during its own drops and while a read is in progress whose buffer it cannot find.
+At a write-back, a thread of the mount opens the file through the mount point, and *keeps* its pages in a pipe (`mount/src/kernel/kept_pages.rs`).
+At first it did so only from an unchanged page on, which suggests a pin. That missed every read into pages that the program had modified.
 A kept page that has been dropped, and differs from its write-back, fails the next sync with `EIO`. The bytes are not put back: nothing says when they arrived, so they could replace a later write.
 
 Four threads filled 32 MiB with `O_DIRECT` reads of ext4, beside another host's reads. Without kept pages, 5 runs of 8 lost bytes in silence. With them none did, and 6 gave `EIO`.
@@ -44,7 +45,8 @@ Four threads filled 32 MiB with `O_DIRECT` reads of ext4, beside another host's 
 A first version (c9f6bd8a) opened the file at every write-back. That broke a write lease (`F_SETLEASE`), so a program's own `msync` sent it `SIGIO`. FUSE is not told of leases,
 so the mount now looks in `/proc/locks` first, which takes about 25 ms. A lease that is taken between that look and the open is still broken, as by any other open.
 
-Keeping takes up to 0.5 s at once, and a twentieth of the time after that. Another host's read behind 64 MiB of stored zeros took 2.3 s in a test build, and one behind random bytes, which are not kept, 1.7 s.
+Keeping takes up to 0.75 s at once, and a twentieth of the time after that. Modified pages get a third of that burst, or two thirds during the mount's own drop or a read whose buffer it cannot find.
+Within that share, an `msync` takes those 25 ms longer. Another host's read behind 64 MiB of stored zeros took 2.3 s in a test build, and one behind random bytes, which are not kept, 1.7 s.
 The file stays open for up to 1 s, or until a sync or a close. `F_SETLEASE` gives `EAGAIN` meanwhile, and `inotify` reports the open.
 
 Receiving requests with `splice` would give a pipe the pages with no open, and was built too. But the mount cannot choose which request comes next, so every pipe must have room for 16 MiB.
@@ -53,7 +55,6 @@ Without `CAP_SYS_RESOURCE`, which the test machine lacks, a pipe of 32 MiB gave 
 The loss is still silent:
 
 - to loads and reads before the sync;
-- if the program had modified every page of the buffer, and they are written back outside the mount's own drops while it has no request for the read, or can still inspect a caller that it later cannot;
 - if the buffer lies between holes that the program has punched inside pages;
 - beyond that share of the time, or once 32 MiB of later pages have been kept;
 - if the file has a lease, or the mount's process crashes before the sync, or is replaced before the read has ended;
@@ -61,6 +62,6 @@ The loss is still silent:
 
 **Test.** The `test_a_read_into_a_mapping_*` cases in `testing/regressions/test_mapped_stores.py`. The `*_is_not_lost_in_silence` tests there show the report, and
 `test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_second_mmap` pins the kernel's part.
-`test_a_direct_read_of_another_file_system_into_modified_pages_is_not_lost_in_silence` is expected to fail, and so at times is the asynchronous case of
-`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file`.
+`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` covers the recall.
+`test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_a_crash` is expected to fail.
 `test_stores_to_a_page_that_was_written_back_fail_no_sync` and the two tests of file leases check for harm.

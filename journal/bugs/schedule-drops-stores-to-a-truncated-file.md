@@ -1,13 +1,16 @@
 # A scheduled snapshot drops a cut-off host's stores to a file that was once truncated
 
-**Status:** open. **Kind:** broken promise. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** broken promise. **Area:** writes, locks and syncs.
 
 **How it showed.** A host stored to a mapping, and was cut off for 14 s while a schedule ran. Nobody else used the file. The store was dropped, and `msync` gave `EIO`.
 
 **Found by.** Tests of the metadata service, on a lab.
 
-**Cause.** By reading: the schedule looks only for expired writers (`meta/src/volume/snapshots/barrier.rs`). It then trims the truncated file, which takes the expired host's lease.
+**Cause.** A snapshot trims the last chunk of a truncated file. That took the expired host's cached lease, which is its proof that nobody has written since.
 
-**Fix.** None has been built. Count expired holders that may have stores in `has_member_with_expired_writer`.
+**Fix.** A trim changes no byte of the file, so it leaves an expired session that lease (`quiesce_to_repair` in `meta/src/volume/writing.rs`). The same holds for the trims that free room, and for `catena snapshot create`.
+Postponing the snapshot was tried first. Meta does not know whether the holder of a cached lease has the file open for writing, so any dead reader would have stopped the schedule for an hour.
 
-**Test.** `test_a_schedule_leaves_a_cut_off_host_its_stores_to_a_file_that_was_truncated` in `testing/regressions/test_unsaved_writes.py` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_schedule_leaves_a_cut_off_host_its_stores_to_a_file_that_was_truncated` in `testing/regressions/test_unsaved_writes.py`.

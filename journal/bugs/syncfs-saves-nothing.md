@@ -33,3 +33,4 @@ That would refuse programs that work today. A dirty page of a loop device, whose
 
 **Test.** `test_syncfs_on_a_plain_mount_saves_a_store_or_fails` in `testing/regressions/test_unsaved_writes.py` is expected to fail.
 `test_syncfs_saves_an_open_files_writes_or_fails_without_a_loop_device` in `testing/regressions/test_write_guarantees.py` and the tests after it.
+`test_the_kernel_ends_syncfs_on_a_plain_mount_without_asking_it_or_saving_a_store` in `test_kernel_limits.py` shows that no request comes.

@@ -33,10 +33,17 @@ Without the limits, the test's stacks showed four more causes:
 - A keeper under a cached lease lost it to a write-back before the kernel had zeroed its page. A writable file that has had pages is now kept under ownership.
 - One truncate after another starved the host's page reads. An old read now gets a turn first.
 
+After that the test with stores still hung for good, 4 times in about 50 minutes of running, with two labs on each core. The mounts' stacks and meta's waiting calls showed one cycle twice:
+
+1. A page read asked meta for a lease. Before the request arrived, the host had become the owner by another call, and a rival had recalled that. So the request waited for the recall.
+2. The recall waited for a drop, which the host's truncate held up.
+3. The truncate, which extended the file as its owner, waited until no page read was asking meta.
+
+Meta already answered such a request at once if a truncate had brought the ownership. It now does so for any owner (`may_hold_up_own_recall`).
+By reading, a truncate could wait in the same way for the task that applies write-backs. An owner's truncate now applies them itself. [The order of these waits](../order-of-waits.md) is written down.
+
 **What remains.** If one host stores, writes and truncates while another truncates, a call can still take seconds: 8.6 and 9.9 s in 2 runs of 20, with five labs on three cores. Those two were not traced.
 The last stalls that were traced showed no cycle, but a page read that kept losing its lease.
 
-The test with stores also fails outright in about one run of a hundred: 5 of 480, with three labs on each core, and once on two idle cores, where a call had not returned after 90 s.
-No stacks were caught, and 0.2.0 has not been compared.
-
 **Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` must pass without stores. With them it may fail.
+`an_owners_request_for_pages_does_not_wait_for_its_own_recall` in `meta/src/volume/tests/stores.rs` forces the cycle's first step.

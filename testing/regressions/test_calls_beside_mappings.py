@@ -26,7 +26,12 @@ from harness import (
 
 
 @pytest.mark.parametrize(
-    ("mode", "length"), [(os.O_RDONLY, 64 * MIB), (os.O_RDWR, 64 * MIB), pytest.param(os.O_RDWR, 64 * MIB + 1, marks=known_issue("copy-was-made-twice", sometimes=True))]
+    ("mode", "length"),
+    [
+        (os.O_RDONLY, 64 * MIB),
+        (os.O_RDWR, 64 * MIB),
+        pytest.param(os.O_RDWR, 64 * MIB + 1, marks=known_issue("copy-was-made-twice", sometimes=True)),
+    ],
 )
 def test_a_copy_is_made_once_although_its_target_gets_a_page(lab: Lab, mode: int, length: int) -> None:
     lab.up()

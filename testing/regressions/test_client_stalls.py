@@ -76,7 +76,10 @@ def read_by_mapping(path, offset, length):
     [
         pytest.param(read_file, marks=pytest.mark.skip_silent_witnesses, id="without witnesses"),
         pytest.param(read_file, marks=known_issue("absent-witnesses-block-reads")),
-        pytest.param(read_by_mapping, marks=[known_issue("dead-writers-file-waits-for-every-chain"), pytest.mark.skip_silent_witnesses]),
+        pytest.param(
+            read_by_mapping,
+            marks=[known_issue("dead-writers-file-waits-for-every-chain"), pytest.mark.skip_silent_witnesses],
+        ),
     ],
 )
 def test_a_dead_writers_synced_bytes_can_be_read_while_another_of_its_chains_is_down(lab, read):

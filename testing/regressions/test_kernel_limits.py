@@ -74,6 +74,16 @@ def test_the_kernel_ends_syncfs_on_a_plain_mount_without_asking_it_or_saving_a_s
     expect((outcome, found) == (0, b"old"), f"on a paused mount, syncfs gives {outcome!r} and leaves {found}")
 
 
+def test_the_kernel_ends_msync_of_a_read_only_descriptor_without_asking_the_mount(lab: Lab) -> None:
+    lab.up(mounts=1)
+    write_file(path := lab.path(0, "file"), b"old")
+    read_only, writable = (os.open(path, mode) for mode in (os.O_RDONLY, os.O_RDWR))
+    lab.do("pause", "mount-0")
+    outcome = attempt(lambda: Mapping(read_only, PAGE, writable=False).sync())
+    assert not in_thread(lambda: Mapping(writable, PAGE, writable=False).sync()).has_ended(1)
+    expect(outcome is None, f"on a paused mount, mmap and msync give {outcome!r}")
+
+
 @pytest.mark.parametrize("place", ["local disk", "mount"])
 def test_one_sendfile_gives_each_page_as_it_is_when_its_turn_comes(lab: Lab, place: str) -> None:
     if place == "mount":

@@ -1096,7 +1096,9 @@ def test_a_direct_read_of_another_file_system_into_modified_pages_is_not_lost_in
 
 
 @known_issue("read-into-a-mapping-loses-the-bytes")
-def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_a_crash(lab: Lab) -> None:
+def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_a_crash(
+    lab: Lab,
+) -> None:
     lab.up(mounts=3)
     array = fill_after_a_second_mapping(lab, lab.path(0), b"")
     lab.crash("mount-0")

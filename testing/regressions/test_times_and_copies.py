@@ -55,9 +55,16 @@ def test_the_times_of_a_shared_file_stand_still_while_nobody_writes_it(lab: Lab)
         expect(moved == 0, f"with no write, mtime has moved by {moved} ns")
 
 
-@pytest.mark.parametrize("mode", [os.O_WRONLY, os.O_RDWR])
+@pytest.mark.parametrize(
+    ("mode", "stays_open"),
+    [
+        (os.O_WRONLY, False),
+        (os.O_RDWR, False),
+        pytest.param(os.O_RDWR, True, marks=known_issue("copy-into-a-once-mapped-file-tears-chunks")),
+    ],
+)
 def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped(
-    lab: Lab, mode: int
+    lab: Lab, mode: int, stays_open: bool
 ) -> None:
     length = CHUNK - 1
     lab.up()
@@ -65,6 +72,8 @@ def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_m
     for name in "A", "B":
         write_file(lab.path(0, name), name.encode() * CHUNK)
     write_file(here, bytes(CHUNK))
+    if stays_open:
+        os.open(here, mode)
     with open(here, "rb") as file, mmap.mmap(file.fileno(), PAGE, prot=mmap.PROT_READ) as mapping:
         assert mapping[0] == 0
     write_file(there, b"0" * CHUNK, 0)

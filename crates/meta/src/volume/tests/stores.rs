@@ -126,8 +126,7 @@ fn a_failover_leaves_a_mount_its_turn_behind_another_hosts_write_back() {
         rig.fail_over();
         let overtaken = rig.rejoin(MOUNTS[0], vec![Claim { serial, ..with_stores(inode)[0] }]).overtaken;
         assert_eq!(overtaken.is_empty(), has_had_a_lease);
-        [A, B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
-        let write = rig.send(B, acquire(inode, Want::Own));
-        assert_eq!(rig.wait(write, 8 * TICK).is_none(), has_had_a_lease);
+        let hold = rig.volume.hold_or_default(inode, MOUNTS[0]);
+        assert_eq!(hold.mode == LeaseMode::Cached && hold.mode_recalled, has_had_a_lease);
     }
 }
