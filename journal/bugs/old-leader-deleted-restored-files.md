@@ -1,6 +1,6 @@
 # An old meta leader deleted the chunks of restored files
 
-**Status:** open. **Kind:** lost data. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** lost data. **Area:** metadata and backups.
 
 **How it showed.** A leader froze while it collected garbage, and the volume was restored into a new store. When the leader thawed, 23 of 280 files that had been read intact were lost.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Deletions carried the highest possible epoch, to pass any fence. So they also passed the drives' check of the era, although a restore can make garbage live again.
 
-**Fix.** None yet. A deletion should carry the last epoch of its leader's era, so that the drives refuse it once they know of the restore.
+**Fix.** A deletion carries the last epoch of its leader's era. It passes that era's fences, and the drives refuse it once they know of the restore.
+Like any write, it can still land [while the restore is running](write-lands-after-a-restores-survey.md).
+
+**Cost.** None.
 
 **Test.** `test_a_leader_that_slept_through_a_restore_deletes_no_restored_file` in `testing/regressions/test_outdated_metas.py`.

@@ -5,7 +5,7 @@ import os
 import signal
 import time
 
-from harness import Lab, attempt, eventually, expect, known_issue, read_file, summary, wait_until, write_file
+from harness import Lab, attempt, eventually, expect, read_file, summary, wait_until, write_file
 
 ETCD = ["etcd-0", "etcd-1", "etcd-2"]
 MANAGERS, METAS = ["manager-0", "manager-1"], ["meta-0", "meta-1"]
@@ -16,7 +16,6 @@ def leading_meta(lab: Lab) -> str | None:
     return next((meta for meta in METAS if addresses == [lab.flag(meta, "--listen")]), None)
 
 
-@known_issue("standby-kept-segments-that-etcd-lost")
 def test_a_standby_that_read_segments_which_etcd_lost_leads_with_every_confirmed_change(lab: Lab) -> None:
     lab.up("--etcd")
     for name in "model", "model.new", "lock":
@@ -51,7 +50,6 @@ def test_a_standby_that_read_segments_which_etcd_lost_leads_with_every_confirmed
     expect(sorted(names) == sorted(["lock", "model", *steps]), f"the volume has {names}")
 
 
-@known_issue("old-leader-deleted-restored-files")
 def test_a_leader_that_slept_through_a_restore_deletes_no_restored_file(lab: Lab) -> None:
     lab.up()
     lab.path(0, "set").mkdir()
@@ -89,7 +87,6 @@ def test_a_leader_that_slept_through_a_restore_deletes_no_restored_file(lab: Lab
     expect(not lost, f"{len(lost)} of {len(intact)} restored files are lost")
 
 
-@known_issue("restore-replaced-a-running-volume")
 def test_a_restart_of_the_manager_does_not_let_a_restore_replace_a_running_volume(lab: Lab) -> None:
     lab.up()
     lab.admin("backup", "--to", lab.scratch / "backup")

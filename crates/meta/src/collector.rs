@@ -16,7 +16,7 @@ use std::thread::{Builder, sleep};
 use std::time::{Duration, Instant};
 
 use catena_chunk_client::Deadline;
-use catena_types::{ChainId, ChunkId, Epoch, InodeId, Place};
+use catena_types::{ChainId, ChunkId, Era, InodeId, Place};
 use catena_wire::meta::VolumeId;
 use parking_lot::Mutex;
 
@@ -188,7 +188,9 @@ impl Collector {
             return false;
         }
         let deadline = Deadline::within(TIMEOUT).without_waiting_for_copies();
-        let outcome = self.term.chunks.delete(chain, chunk, Epoch(u64::MAX), deadline);
+        // A restore can give the chunk back to a file, so the drives must refuse this in a later era.
+        let epoch = Era::of_term(self.term.number()).last_epoch();
+        let outcome = self.term.chunks.delete(chain, chunk, epoch, deadline);
         self.failures.watch(chain, outcome, Instant::now()).is_some()
     }
 

@@ -9,6 +9,8 @@
 //! - Segment numbers have no gaps, and the log always holds one whole rewrite or the whole history.
 //! - A group counts only once its closing segment is stored. A group that a leader left open is dropped.
 //! - A new leader carries on with the last one's rewrite, or failovers could grow the log without end.
+//! - A store that loses its last segments gets others with the same numbers. So a reader goes on only from a
+//!   page that begins with the very segment that it read last.
 
 use anyhow::{Context, ensure};
 use catena_store::{Batch, Role};
@@ -161,6 +163,8 @@ pub struct Reader {
     compaction: Compaction,
     open: Option<Group>,
     latest_epoch: Epoch,
+    /// The last segment that came from the store.
+    last_segment: Option<Vec<u8>>,
 }
 
 impl Reader {
@@ -170,11 +174,25 @@ impl Reader {
             let role = role.clone();
             tokio::spawn(async move { read_page(&role, from).await })
         };
-        let mut page = read_page(role, self.extent.next).await;
+        let mut page = read_page(role, self.revision().saturating_sub(1)).await;
         loop {
+            if self
+                .last_segment
+                .as_ref()
+                .zip(page.segments.first())
+                .is_some_and(|(read, stored)| read != stored)
+            {
+                tracing::info!("reading the log again, since the last segment read was trimmed or replaced");
+                page = read_page(role, 0).await;
+                if !page.segments.is_empty() {
+                    *self = Self::default();
+                }
+            }
             // The next page is on its way while this one is replayed.
-            let coming = page.next.map(fetch);
-            page.segments.iter().try_for_each(|segment| self.read(segment))?;
+            let coming = page.next.map(|next| fetch(next - 1));
+            let overlap = usize::from(self.last_segment.is_some());
+            page.segments.iter().skip(overlap).try_for_each(|segment| self.read(segment))?;
+            self.last_segment = page.segments.pop().or(self.last_segment.take());
             let Some(coming) = coming else { return Ok(()) };
             page = coming.await?;
         }
@@ -192,7 +210,7 @@ impl Reader {
 
     /// Whether the store still has the last segment that was read. The log's last is never trimmed.
     pub async fn is_still_stored(&self, role: &Role) -> bool {
-        self.revision() == 0 || role.get(&key(self.revision() - 1)).await.is_some()
+        self.revision() == 0 || role.get(&key(self.revision() - 1)).await == self.last_segment
     }
 
     #[cfg(test)]

@@ -60,6 +60,11 @@ impl Era {
         Epoch(self.first_term() << Epoch::TERM_SHIFT)
     }
 
+    /// No fence of this era is above it, and every later era refuses it.
+    pub fn last_epoch(self) -> Epoch {
+        Epoch(self.next().map_or(u64::MAX, |next| next.first_epoch().0 - 1))
+    }
+
     /// For inodes, and whatever else a volume numbers.
     pub fn first_number(self) -> u64 {
         self.shifted(Self::NUMBER_SHIFT)

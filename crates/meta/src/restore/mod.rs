@@ -21,8 +21,8 @@ use catena_chunk_client::ChunkClient;
 use catena_store::{Batch, Leader, Role, Store};
 use catena_types::heartbeat::Lineage;
 use catena_types::{Epoch, Era, Feature, FormatLevel};
-use catena_wire::manager::{Admin, Request, Response};
 use catena_wire::meta::{BackupPage, Kind, Name, Serial, Unsynced, VolumeId};
+use catena_wire::manager::{ANNOUNCE_INTERVAL, Admin, Request, Response};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::damage::BackupTime;
@@ -34,6 +34,8 @@ use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 /// How long to wait for the old meta servers to go. The manager lists one for ten seconds after it has
 /// stopped.
 const META_EXIT_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long one manager must have led without hearing of a meta server. A restore waits as long for the leases.
+const META_SILENCE: Duration = LEASE_EXPIRES_AFTER;
 
 /// A storage server's lease, with a margin for clocks.
 pub(crate) const STORAGE_LEASE_ENDS_AFTER: Duration = Duration::from_millis(2500);
@@ -163,19 +165,29 @@ async fn format_level(lineage_guard: &LineageGuard<'_>) -> Result<FormatLevel> {
     Ok(status.releases.format_level.check_known()?)
 }
 
+/// A manager begins its term with no list of meta servers, so its list counts only once the term has lasted.
 async fn await_meta_exit(lineage_guard: &LineageGuard<'_>) -> Result<()> {
     let deadline = Instant::now() + META_EXIT_TIMEOUT;
-    while let Response::Metas(metas) = lineage_guard.ask(&Request::Metas).await?
-        && let Some(meta) = metas.iter().find(|meta| meta.volume == u32::from(lineage_guard.volume.0))
-    {
-        ensure!(
-            Instant::now() < deadline,
-            "nothing was changed: stop the meta server at {} first",
-            meta.address
-        );
-        sleep(Duration::from_millis(100)).await;
+    let (mut term, mut term_seen_at) = (None, Instant::now());
+    loop {
+        let asked_at = Instant::now();
+        let status = lineage_guard.status().await?;
+        if term.replace(status.term) != Some(status.term) {
+            term_seen_at = Instant::now();
+        }
+        match status.metas.iter().find(|meta| meta.volume == u32::from(lineage_guard.volume.0)) {
+            Some(meta) => {
+                ensure!(
+                    asked_at < deadline,
+                    "nothing was changed: stop the meta server at {} first",
+                    meta.address
+                )
+            }
+            None if asked_at >= term_seen_at + META_SILENCE => return Ok(()),
+            None => {}
+        }
+        sleep(ANNOUNCE_INTERVAL).await;
     }
-    Ok(())
 }
 
 /// Drops all that belonged to sessions, and marks every file whose chunks may have changed.

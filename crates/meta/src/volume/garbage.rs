@@ -2,7 +2,7 @@
 //!
 //! A chunk is garbage once no layout, live or preserved for a snapshot, refers to it and no writer can still
 //! publish its generation. Neither can be undone, so a decision to delete stays right however late it is
-//! carried out, and by whichever leader.
+//! carried out, and by whichever leader of the same era.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
