@@ -9,7 +9,6 @@
 **Cause.** Deletions carried the highest possible epoch, to pass any fence. So they also passed the drives' check of the era, although a restore can make garbage live again.
 
 **Fix.** A deletion carries the last epoch of its leader's era. It passes that era's fences, and the drives refuse it once they know of the restore.
-Like any write, it can still land [while the restore is running](write-lands-after-a-restores-survey.md).
 
 **Cost.** None.
 

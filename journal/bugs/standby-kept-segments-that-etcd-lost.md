@@ -14,3 +14,4 @@ A segment's header counts all bytes ever written, so two logs pass for one only 
 **Cost.** A standby fetches one more segment, of at most 64 KiB, ten times a second.
 
 **Test.** `test_a_standby_that_read_segments_which_etcd_lost_leads_with_every_confirmed_change` in `testing/regressions/test_outdated_metas.py`.
+Its set-up used to hang under load, before it reached the bug: copying etcd's disks cost etcd an election, after which meta waits for the witnesses that the test has frozen. It now repeats that step.

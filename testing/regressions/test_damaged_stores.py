@@ -9,8 +9,6 @@ from harness import Lab, attempt, expect, known_issue, read_file, summary, wait_
 MANAGERS, METAS = ["manager-0", "manager-1"], ["meta-0", "meta-1"]
 
 
-# A meta server must happen to load the log from the damaged member.
-@known_issue("stored-metadata-has-no-checksum", sometimes=True)
 def test_a_flipped_bit_on_one_member_of_etcd_does_not_shorten_a_file(lab: Lab) -> None:
     lab.up("--etcd", mounts=1)
     size, varint, flipped = 9_876_543, bytes.fromhex("bfe8da04"), bytes.fromhex("bfe89a04")
@@ -27,7 +25,6 @@ def test_a_flipped_bit_on_one_member_of_etcd_does_not_shorten_a_file(lab: Lab) -
         expect(found == size, f"the file's size is {found}")
 
 
-@known_issue("damaged-witness-stops-a-volume")
 def test_a_volume_restarts_although_one_witness_has_a_damaged_record(lab: Lab) -> None:
     lab.up("--etcd")
     write_file(lab.path(0, "file"), b"data")

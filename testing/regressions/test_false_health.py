@@ -17,7 +17,6 @@ def expect_a_lasting_warning(lab: Lab, otherwise: str) -> None:
     expect(not eventually(lambda: is_healthy(lab), 20), otherwise)
 
 
-@known_issue("status-misses-copies-in-one-domain")
 def test_the_status_warns_if_all_copies_have_come_to_share_a_failure_domain(lab: Lab) -> None:
     lab.up(mounts=1)
     write_file(lab.path(0, "file"), b"data")
@@ -29,7 +28,6 @@ def test_the_status_warns_if_all_copies_have_come_to_share_a_failure_domain(lab:
     expect_a_lasting_warning(lab, "the status is healthy with three copies in one rack")
 
 
-@known_issue("status-misses-a-dead-etcd-member")
 def test_the_status_warns_of_a_dead_etcd_member(lab: Lab) -> None:
     lab.up("--etcd", mounts=1)
     wait_until(lambda: is_healthy(lab), "the cluster is healthy")
@@ -37,7 +35,6 @@ def test_the_status_warns_of_a_dead_etcd_member(lab: Lab) -> None:
     expect_a_lasting_warning(lab, "the status is healthy with two of three members")
 
 
-@known_issue("doctor-passes-revoked-credentials")
 def test_the_doctor_finds_that_the_mounts_credentials_are_revoked(lab: Lab) -> None:
     lab.up(mounts=1)
     authority, client, config = (

@@ -2,10 +2,11 @@
 
 import fcntl
 import os
+import shutil
 import signal
 import time
 
-from harness import Lab, attempt, eventually, expect, read_file, summary, wait_until, write_file
+from harness import Lab, attempt, eventually, expect, in_thread, read_file, summary, wait_until, write_file
 
 ETCD = ["etcd-0", "etcd-1", "etcd-2"]
 MANAGERS, METAS = ["manager-0", "manager-1"], ["meta-0", "meta-1"]
@@ -16,20 +17,36 @@ def leading_meta(lab: Lab) -> str | None:
     return next((meta for meta in METAS if addresses == [lab.flag(meta, "--listen")]), None)
 
 
+def lock_after_copying_etcd(lab: Lab, lock: int) -> str:
+    """Leaves the drives and the managers frozen, and returns the meta leader.
+
+    If the copy's pause costs etcd an election, meta rightly waits for its witnesses, so this starts again.
+    """
+    while True:
+        leader = wait_until(lambda: leading_meta(lab), "a meta server leads")
+        lab.signal(signal.SIGSTOP, *lab.servers(), *MANAGERS)
+        lab.copy_disks(*ETCD)
+        locking = in_thread(lambda: [fcntl.flock(lock, it) for it in [fcntl.LOCK_EX, fcntl.LOCK_UN] * 10])
+        if locking.has_ended(10):
+            locking.result()
+            return leader
+        lab.signal(signal.SIGCONT, *lab.servers(), *MANAGERS)
+        locking.result(60)
+        assert lab.becomes_healthy()
+        for member in ETCD:
+            shutil.rmtree(lab.scratch / member)
+
+
 def test_a_standby_that_read_segments_which_etcd_lost_leads_with_every_confirmed_change(lab: Lab) -> None:
     lab.up("--etcd")
     for name in "model", "model.new", "lock":
         write_file(lab.path(0, name), name.encode())
     lock = os.open(lab.path(1, "lock"), os.O_RDONLY)
     time.sleep(8)  # The write leases end, which would otherwise be among the lost changes.
-    leader = wait_until(lambda: leading_meta(lab), "a meta server leads")
-    (standby,) = set(METAS) - {leader}
 
     # etcd loses only locks, which need no witnesses, and their host dies. So nothing refuses the store.
-    lab.signal(signal.SIGSTOP, *lab.servers(), *MANAGERS)
-    lab.copy_disks(*ETCD)
-    for operation in [fcntl.LOCK_EX, fcntl.LOCK_UN] * 10:
-        fcntl.flock(lock, operation)
+    leader = lock_after_copying_etcd(lab, lock)
+    (standby,) = set(METAS) - {leader}
     time.sleep(0.3)  # A standby reads the log ten times a second.
     lab.signal(signal.SIGSTOP, standby)
     lab.kill("mount-0", "mount-1", leader, *ETCD, *MANAGERS, *lab.servers())

@@ -1,5 +1,6 @@
 """The operator's commands for backups and drives, on a cluster that has changed or has a fault."""
 
+import json
 import os
 import time
 
@@ -33,7 +34,23 @@ def replace_drives(lab: Lab, *servers: str) -> None:
     time.sleep(10)  # The other chains take in the new drives.
 
 
-@known_issue("table-restore-undoes-abandon-and-drain")
+def test_abandon_spares_the_chains_of_a_server_that_went_down_after_the_listing(lab: Lab) -> None:
+    lab.up(servers=4, mounts=0)
+    replace_drives(lab, *lab.servers()[:3])
+    shown = json.loads(lab.admin("abandon", "--json", check=False).stdout)
+    lab.kill(*lab.servers())
+    wait_until(lambda: len(lab.status()["unavailable"]) > len(shown["chains"]), "other chains are down too")
+    confirmations = [["--accept-data-loss"], ["--accept-data-loss", "--listed", shown.get("code", "")]]
+
+    def is_obeyed() -> bool:
+        return any(lab.admin("abandon", *flags, check=False).status == 0 for flags in confirmations)
+
+    expect(not eventually(is_obeyed, 20) and not lab.status()["abandoned"], "unlisted chains are abandoned")
+    now = json.loads(lab.admin("abandon", "--json", check=False).stdout)
+    lab.admin("abandon", "--accept-data-loss", "--listed", now["code"])
+    expect(eventually(lambda: len(lab.status()["abandoned"]) == len(now["chains"])), "listed chains remain")
+
+
 def test_chains_stay_abandoned_when_an_earlier_table_is_restored(lab: Lab) -> None:
     lab.up(servers=4, mounts=0)
     back_up(lab)
@@ -44,7 +61,6 @@ def test_chains_stay_abandoned_when_an_earlier_table_is_restored(lab: Lab) -> No
     expect(eventually(lambda: lab.status().get("abandoned") == abandoned, 10), "the chains are awaited again")
 
 
-@known_issue("table-restore-undoes-abandon-and-drain")
 def test_a_drained_server_stays_empty_when_an_earlier_table_is_restored(lab: Lab) -> None:
     lab.up(servers=4, mounts=0)
     back_up(lab)
@@ -69,7 +85,6 @@ def test_a_table_that_is_restored_without_one_server_keeps_every_file(lab: Lab) 
         expect_contents(lab.path(1, name), b"newer")
 
 
-@known_issue("drain-counts-dead-drives")
 def test_a_drain_that_would_leave_two_working_servers_is_refused(lab: Lab) -> None:
     lab.up(servers=4, mounts=1)
     lab.do("drive-fault", "storage-0", "--drive", 0, "dead")
@@ -79,7 +94,6 @@ def test_a_drain_that_would_leave_two_working_servers_is_refused(lab: Lab) -> No
     expect(lab.admin("drain", "storage-1", check=False).status != 0, "a drain that cannot end has begun")
 
 
-@known_issue("foreign-drive-takes-its-server-out")
 def test_adding_a_drive_of_an_earlier_cluster_leaves_its_server_in_service(lab: Lab) -> None:
     lab.up(mounts=1)
     write_file(lab.path(0, "file"), b"data")
@@ -107,7 +121,6 @@ def test_a_file_that_was_extended_and_then_filled_since_the_backup_is_restored(l
     expect(found == data, f"the file reads {summary(found)}")
 
 
-@known_issue("lists-of-damaged-files-name-intact-ones")
 def test_a_newline_in_a_damaged_files_name_does_not_list_another_file(lab: Lab) -> None:
     lab.up(mounts=1)
     lab.path(0, "odd\n").mkdir()
@@ -121,7 +134,6 @@ def test_a_newline_in_a_damaged_files_name_does_not_list_another_file(lab: Lab) 
     expect(listed and "/intact" not in listed, f"the restore lists {listed}")
 
 
-@known_issue("backup-replaces-a-link")
 def test_a_backup_to_a_symbolic_link_reaches_its_target_or_fails(lab: Lab) -> None:
     lab.up(mounts=0)
     (target := lab.scratch / "target").write_bytes(b"older")

@@ -72,8 +72,6 @@ def test_a_file_that_was_half_written_at_the_backup_is_not_published_short(lab: 
         expect(found == head + 2 * LATER, f"the published file reads {summary(found)}")
 
 
-# The host must send its write while the store is being written, which takes about a second.
-@known_issue("write-lands-after-a-restores-survey", sometimes=True)
 def test_a_host_that_thaws_during_a_restore_changes_no_file_unseen(lab: Lab) -> None:
     lab.up("--etcd")
     here, there = lab.paths("file")

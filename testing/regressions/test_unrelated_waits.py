@@ -105,7 +105,6 @@ def test_calls_go_on_although_every_meta_server_is_far_from_etcd(lab: Lab) -> No
     expect(outcome is None, f"with a round trip of 0.64 s, mkdir gives {outcome!r}")
 
 
-@known_issue("manager-on-the-old-store-leads-for-ever")
 def test_a_manager_that_returns_on_the_old_etcd_does_not_keep_new_hosts_out(lab: Lab) -> None:
     lab.up("--etcd", "--volumes=2", mounts=1)  # Volume 1's etcd serves as the new one.
     write_file(lab.path(0, "file"), b"data")

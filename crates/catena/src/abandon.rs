@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use catena_wire::manager::Admin;
+use catena_types::checksum;
+use catena_wire::manager::{Admin, Status, TargetState, UnavailableChain};
 use serde_json::json;
 
 use crate::cluster::Address;
@@ -18,6 +19,10 @@ pub struct Options {
     /// erased
     #[arg(long)]
     accept_data_loss: bool,
+    /// The code that `catena abandon` printed with its list. Nothing is abandoned if the list has changed since. Needed
+    /// while a drive is down that has been neither replaced nor forgotten
+    #[arg(long, value_name = "CODE", requires = "accept_data_loss")]
+    listed: Option<String>,
     #[command(flatten)]
     output: Output,
 }
@@ -29,10 +34,12 @@ pub fn run(options: &Options) -> Result<()> {
     status.unavailable.retain(|chain| !unproven.contains(&chain.chain));
     let chains: Vec<_> = status.unavailable.iter().map(|chain| chain.chain).collect();
     let files = status::files_at_risk(&cluster, &status);
+    let code = code_of(&status.unavailable);
     let report = |abandoned: bool, text: &str| {
-        options
-            .output
-            .report(&json!({ "abandoned": abandoned, "chains": status.unavailable, "files": files }), text)
+        options.output.report(
+            &json!({ "abandoned": abandoned, "chains": status.unavailable, "files": files, "code": code }),
+            text,
+        )
     };
     let spared = format!(
         "Not abandoning {} of which a drive that is up has a copy: see `catena trust`.",
@@ -57,13 +64,36 @@ pub fn run(options: &Options) -> Result<()> {
     if !unproven.is_empty() {
         losses += &format!("\n{spared}");
     }
-    if !options.accept_data_loss {
+    let refusal = match &options.listed {
+        _ if !options.accept_data_loss => Some(""),
+        Some(listed) => (*listed != code).then_some(", because this is not the list that had that code"),
+        None => {
+            may_be_restarting(&status).then_some(", because some drives are down and may only be restarting")
+        }
+    };
+    if let Some(reason) = refusal {
         report(false, &losses)?;
         bail!(
-            "nothing was changed. If none of those drives will return, add --accept-data-loss to abandon {count}"
+            "nothing was changed{reason}. If none of those drives will return, abandon {count} with --accept-data-loss \
+             --listed {code}"
         );
     }
     cluster.order(Admin::Abandon(chains))?;
     let next = "'catena status --lost-files' lists the files to delete or restore.";
     report(true, &format!("{losses}\nAbandoned {count}. {next}"))
+}
+
+/// Stands for all that the operator gives up: the chains, and the copies of each that would be erased.
+fn code_of(chains: &[UnavailableChain]) -> String {
+    let copies =
+        |it: &UnavailableChain| BTreeSet::from_iter([&it.waiting_for[..], &it.older_copies].concat());
+    let listed = Vec::from_iter(chains.iter().map(|it| (it.chain, copies(it))));
+    format!("{:08x}", checksum(&postcard::to_stdvec(&listed).expect("a vector never fills up")))
+}
+
+/// Whether the list may have grown since the operator saw it, by chains that will serve again.
+fn may_be_restarting(status: &Status) -> bool {
+    status
+        .targets()
+        .any(|it| matches!(it.state, TargetState::Down | TargetState::Failed) && it.is_given_up != Some(true))
 }

@@ -187,8 +187,13 @@ impl Drive {
     }
 
     /// Durable on return. An error leaves the drive in use.
-    pub fn record_volumes(&self, volumes: &VolumeLineages) -> std::io::Result<()> {
-        self.engine.directory.write_sidecar(VOLUMES_FILE, &(volumes, self.commit_sequence()))
+    pub fn record_volumes(&self, volumes: &VolumeLineages, is_draining: Option<bool>) -> std::io::Result<()> {
+        self.engine.directory.write_sidecar(VOLUMES_FILE, &(volumes, self.commit_sequence(), is_draining))
+    }
+
+    /// What was last given to [`Self::record_volumes`]. Earlier releases neither write nor read it.
+    pub fn is_draining(&self) -> Option<bool> {
+        self.engine.directory.read_sidecar::<(VolumeLineages, u64, Option<bool>)>(VOLUMES_FILE)?.2
     }
 
     /// Whether the drive was opened without commits that it had when it recorded [`Self::volumes`]. Earlier releases neither

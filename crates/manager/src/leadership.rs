@@ -198,6 +198,7 @@ impl Leadership {
                 tokio::time::sleep(PLAN_INTERVAL).await;
                 continue;
             };
+            self.while_leading(|planner, _| leader.use_format_level(planner.format_level()));
             let timer = self.commits.time();
             leader.commit(encode(&changes)).await?;
             drop(timer);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use catena_store::{Location, Store};
+use catena_store::{Batch, Deposed, Leader, Location, Store};
 use catena_wire::manager::{Manager, Request, Response};
 use catena_wire::{Endpoint, Handler, Listener, Peer, Role};
 use parking_lot::Mutex;
@@ -18,7 +18,6 @@ use crate::planner::{Change, Record, TableRebuild};
 /// Every running server sends a heartbeat within this long, even one that the backup does not list.
 const QUIET: Duration = Duration::from_secs(3);
 const TIMEOUT: Duration = Duration::from_secs(20);
-const RECORDS_PER_BATCH: usize = 2048;
 
 /// The options of `catena restore table`.
 #[derive(Clone, Debug, clap::Args)]
@@ -61,17 +60,32 @@ pub async fn run(
     );
     let (era, records) =
         collect_heartbeats(config, endpoint, rebuild).await?.into_records().map_err(|why| anyhow!(why))?;
-    let leader = role.take_and_clear(era.first_term()).await.context("stop every manager first")?;
-    for records in records.chunks(RECORDS_PER_BATCH) {
-        let change = |record: &Record| Change { key: record.key(), record: Some(record.clone()) };
-        leader.commit(encode(&Vec::from_iter(records.iter().map(change)))).await?;
-    }
+    let leader = role.take(era.first_term()).await.context("stop every manager first")?;
+    role.clear(&leader).await?;
+    write(&leader, &records).await?;
     leader.resign().await;
     let count = |is_one: fn(&&Record) -> bool| records.iter().filter(is_one).count();
     Ok((
         count(|record| matches!(record, Record::Server(_))),
         count(|record| matches!(record, Record::Chain(_))),
     ))
+}
+
+async fn write(leader: &Leader, records: &[Record]) -> Result<(), Deposed> {
+    for record in records {
+        if let &Record::FormatLevel(level) = record {
+            leader.use_format_level(level);
+        }
+    }
+    let mut full = Batch::default();
+    for record in records {
+        let next = encode(&[Change { key: record.key(), record: Some(record.clone()) }]);
+        if !full.has_room_for(next.len(), next.bytes()) {
+            leader.commit(std::mem::take(&mut full)).await?;
+        }
+        full.append(next);
+    }
+    leader.commit(full).await
 }
 
 /// Reads the format and the records that a backup holds from a store, unless the store has no chain table.

@@ -88,6 +88,10 @@ impl Handler<Manager> for Service {
             (Request::AskToReformat(target), Role::Server) => {
                 self.planner.run(move |planner, now| planner.allow_reformat(target, now)).await
             }
+            (Request::ShowLineage(lineage), Role::Server) => {
+                let check = move |planner: &mut Planner, _| planner.check_against(lineage, peer.address.ip());
+                self.planner.run(check).await.map(|()| Response::Done)
+            }
             (Request::Admin(order), Role::Admin) => {
                 self.durably(|planner, now| planner.admin(&order, now)).await
             }
@@ -151,6 +155,7 @@ impl Handler<Manager> for Service {
                 | Request::RecordVolume(..)
                 | Request::Rollbacks(..)
                 | Request::ReportRelease(_)
+                | Request::ShowLineage(_)
                 | Request::AskToReformat(_),
                 _,
             ) => Some(needs("server")),

@@ -222,6 +222,7 @@ impl Leadership {
             leader = self.role.campaign_with_check(&address, era.first_term(), || hear_drives(false)) => leader?,
             error = follow => return Err(error),
         };
+        leader.use_format_level(self.chunks.format_level());
         reader.catch_up(&self.role).await?;
         if let Err(error) = lineage_guard.check_again(&reader).await {
             // A successor may have trimmed the log.

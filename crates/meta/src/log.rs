@@ -163,6 +163,8 @@ pub struct Reader {
     compaction: Compaction,
     open: Option<Group>,
     latest_epoch: Epoch,
+    /// The number of the segment from which the tree was built.
+    first_read: u64,
     /// The last segment that came from the store.
     last_segment: Option<Vec<u8>>,
 }
@@ -193,9 +195,19 @@ impl Reader {
             let overlap = usize::from(self.last_segment.is_some());
             page.segments.iter().skip(overlap).try_for_each(|segment| self.read(segment))?;
             self.last_segment = page.segments.pop().or(self.last_segment.take());
-            let Some(coming) = coming else { return Ok(()) };
+            let Some(coming) = coming else { return self.check_whole() };
             page = coming.await?;
         }
+    }
+
+    /// At the log's end, fails if a segment was missing that no leader has trimmed.
+    pub fn check_whole(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.first_read <= self.extent.first.max(self.compaction.needed_from.next),
+            "the volume's log lacks segment {}, so its store is damaged; see 'When a store is refused' in operations.md",
+            self.first_read - 1
+        );
+        Ok(())
     }
 
     /// Counts the segments that were ever written, up to the last that was read.
@@ -229,7 +241,7 @@ impl Reader {
         ensure!(header.is_possible(), "a damaged log segment");
         if header.extent.next != self.extent.next + 1 {
             // What lay between has been trimmed, so what is left holds a whole rewrite.
-            *self = Self::default();
+            *self = Self { first_read: header.extent.next - 1, ..Self::default() };
         }
         self.extent = header.extent;
         if header.opens {
@@ -401,6 +413,17 @@ mod tests {
             tree.apply(Change::Entry { directory: inode, cookie: 3, link });
         }
         assert_eq!(tree, Tree::default());
+    }
+
+    #[test]
+    fn a_missing_segment_is_not_taken_for_a_trimmed_one() {
+        let (_, mut writer) = Reader::default().into_writer(SLACK_BYTES);
+        let segments = [(); 3].map(|()| writer.segment(&[], true, true));
+        for present in [&[0, 1, 2][..], &[0, 2], &[1, 2]] {
+            let mut reader = Reader::default();
+            present.iter().for_each(|&number| reader.read(&segments[number]).unwrap());
+            assert_eq!(reader.check_whole().is_ok(), present.len() == segments.len());
+        }
     }
 
     #[test]

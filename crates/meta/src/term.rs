@@ -324,6 +324,7 @@ impl Term {
                 drives.tend()?;
                 continue;
             };
+            self.leader.use_format_level(self.chunks.format_level());
             let _timer = commits.time();
             batches
                 .into_iter()

@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use catena_chunks::{Drive, Error, Label, Options};
-use catena_types::heartbeat::{BayInfo, NewestVersions, TargetReport};
+use catena_types::heartbeat::{BayInfo, Grant, Lineage, NewestVersions, TargetReport};
 use catena_types::{Buffer, ClusterId, TargetId};
 use catena_wire::spawn_at_default_priority;
 use parking_lot::RwLock;
@@ -43,6 +43,8 @@ pub struct Bays {
     write_memory_bytes: usize,
     peers: Arc<Peers>,
     state: RwLock<State>,
+    /// The chain table of the last grant.
+    granted_lineage: RwLock<Option<Lineage>>,
 }
 
 #[derive(Default)]
@@ -229,6 +231,7 @@ impl Bays {
             write_memory_bytes: (config.write_memory_mib as usize) << 20,
             peers,
             state: state.into(),
+            granted_lineage: RwLock::default(),
         });
         bays.limit_buffer_pool();
         bays.open_all(&config.drives);
@@ -292,9 +295,23 @@ impl Bays {
         Ok((loaded, label))
     }
 
-    /// Refuses a drive that is labelled for another server: the manager would revoke this server's lease for reporting
-    /// it.
+    pub fn note_grant(&self, grant: &Grant) {
+        *self.granted_lineage.write() =
+            Some(Lineage { lineage_id: grant.lineage_id, revision: grant.id.table });
+    }
+
+    pub fn granted_lineage(&self) -> Option<Lineage> {
+        *self.granted_lineage.read()
+    }
+
+    /// Refuses a drive that is labelled for another server, or has served under another chain table: the manager would
+    /// revoke this server's lease for reporting it.
     fn check_ours(&self, (drive, label): (LoadedDrive, Option<Label>)) -> Opened {
+        let lineages = drive.drive.lineage().zip(self.granted_lineage());
+        if lineages.is_some_and(|(recorded, granted)| recorded.lineage_id != granted.lineage_id) {
+            let reason = "the drive holds data under another chain table; empty it before you use it here";
+            return Err(Error::Refused(reason.into()).into());
+        }
         match label {
             Some(Label { server, .. }) if server != self.server => Err(Error::Refused(format!(
                 "the drive belongs to {server}; restart this server to take it over, or empty it"

@@ -2,18 +2,20 @@
 //!
 //! This thread has connections of its own, and takes no lock that is ever held across disk I/O.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use catena_types::heartbeat::{
-    Grant, HEARTBEAT_INTERVAL, Heartbeat, NetworkReport, TargetReport, VolumeLineages,
+    Grant, HEARTBEAT_INTERVAL, Heartbeat, Lineage, NetworkReport, TargetReport, VolumeLineages,
 };
-use catena_types::{FormatLevel, Moment, Release, ReleaseTooOld};
+use catena_types::{Era, FormatLevel, Moment, Release, ReleaseTooOld};
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response};
 use catena_wire::{HedgedCaller, LeaderClient, check_in_with_metas, lane_bytes_moved, runtime};
 use parking_lot::{Condvar, Mutex};
 
+use crate::bays::Bays;
 use crate::server::Server;
 use crate::target::Target;
 use crate::target::probe::Probes;
@@ -24,6 +26,7 @@ const HEDGE_AFTER: Duration = Duration::from_millis(300);
 const TIMEOUT: Duration = Duration::from_millis(1500);
 const MIN_INTERVAL: Duration = Duration::from_millis(15);
 const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
+const LINEAGE_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_WARNING_AFTER: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// After SIGTERM the server waits this long at most to be taken out of its chains. A chain that cannot spare it keeps it.
@@ -86,13 +89,27 @@ fn start_check_ins(server: &Server) {
     let (endpoint, managers) =
         (server.endpoint.clone(), LeaderClient::new(&server.endpoint, &server.config.managers));
     let node = format!("storage server {}", server.config.name);
+    let bays = server.bays.clone();
     runtime().spawn(async move {
         tokio::join!(
             catena_wire::conditions::report_for_ever(node, &managers),
             managers.check_in_for_ever(&managers),
-            check_in_with_metas(&endpoint, &managers)
+            check_in_with_metas(&endpoint, &managers),
+            show_lineage(&bays, &managers)
         )
     });
+}
+
+/// After a restore, a manager can lead on the old store beside the true leader, and would get no heartbeat to stop it.
+async fn show_lineage(bays: &Bays, managers: &LeaderClient<Manager>) -> Infallible {
+    loop {
+        tokio::time::sleep(LINEAGE_INTERVAL).await;
+        let is_restored = |lineage: &Lineage| Era::of_revision(lineage.revision) > Era::default();
+        let Some(lineage) = bays.granted_lineage().filter(is_restored) else { continue };
+        for address in managers.addresses() {
+            let _ = managers.caller(address).call(&Request::ShowLineage(lineage), TIMEOUT).await;
+        }
+    }
 }
 
 /// The state that is carried from one heartbeat to the next.
@@ -205,6 +222,7 @@ impl<'a> HeartbeatState<'a> {
 /// serve until the manager has admitted it.
 fn apply(server: &Server, targets: &[(u16, Arc<Target>)], grant: &Grant, asked: Moment) {
     server.overfull_volumes.lock().clone_from(&grant.overfull_volumes);
+    server.bays.note_grant(grant);
     for (_, target) in targets {
         target.apply(grant, asked + grant.lease);
         target.positions.note_grant(asked);

@@ -54,6 +54,13 @@ impl Batch {
         self.changes.iter().map(|(key, value)| (key.as_slice(), value.as_deref()))
     }
 
+    /// The checksums do not count against the limits, which leave the stores room for them.
+    pub(crate) fn add_checksums(&mut self) {
+        for (key, value) in &mut self.changes {
+            value.iter_mut().for_each(|value| *value = crate::checksum::add(key, value));
+        }
+    }
+
     fn change(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
         let key_bytes = key.len();
         let size = |value: &Option<Vec<u8>>| key_bytes + value.as_ref().map_or(0, Vec::len);

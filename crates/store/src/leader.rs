@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use catena_types::Moment;
+use catena_types::{Feature, FormatLevel, Moment};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Mutex, watch};
@@ -58,6 +58,7 @@ pub struct Leader {
     state: watch::Receiver<LeaderState>,
     state_sender: watch::Sender<LeaderState>,
     committer: Arc<Mutex<Committer>>,
+    adds_checksums: Arc<AtomicBool>,
     pub(crate) outbid: Arc<AtomicBool>,
     pub(crate) saw_predecessor: bool,
     pub(crate) lapses: Arc<AtomicU64>,
@@ -77,6 +78,7 @@ impl Leader {
             state: state_sender.subscribe(),
             state_sender,
             committer: Arc::new(Mutex::new(committer)),
+            adds_checksums: Arc::default(),
             outbid: Arc::default(),
             saw_predecessor: false,
             lapses: Arc::default(),
@@ -160,6 +162,11 @@ impl Leader {
         let _ = self.state.clone().wait_for(|state| *state == LeaderState::Deposed).await;
     }
 
+    /// Lets the later commits use the stored formats of `level`.
+    pub fn use_format_level(&self, level: FormatLevel) {
+        self.adds_checksums.fetch_or(level.allows(Feature::StoreChecksums), Ordering::Relaxed);
+    }
+
     /// Applies `batch` atomically and durably, waiting for as long as the store is unreachable. It needs no validity:
     /// the store itself checks the term. Commits run one at a time, in the order of their calls.
     ///
@@ -170,7 +177,7 @@ impl Leader {
     /// If the batch is over [its limits](Batch::has_room_for).
     pub async fn commit(&self, batch: Batch) -> Result<(), Deposed> {
         let mut committer = self.committer.clone().lock_owned().await;
-        self.admit(&batch)?;
+        let batch = self.admit(batch)?;
         let state_sender = self.state_sender.clone();
         let commit = tokio::spawn(async move {
             let outcome = match &mut *committer {
@@ -189,7 +196,7 @@ impl Leader {
     /// each commit.
     pub fn commit_blocking(&self, batch: Batch, runtime: &Handle) -> Result<(), Deposed> {
         let mut committer = self.committer.blocking_lock();
-        self.admit(&batch)?;
+        let batch = self.admit(batch)?;
         let outcome = match &mut *committer {
             Backend::Etcd(committer) => runtime.block_on(committer.commit(&batch)),
             Backend::Embedded(committer) => committer.commit_blocking(batch),
@@ -197,9 +204,12 @@ impl Leader {
         outcome.inspect_err(|_| _ = self.state_sender.send_replace(LeaderState::Deposed))
     }
 
-    fn admit(&self, batch: &Batch) -> Result<(), Deposed> {
+    fn admit(&self, mut batch: Batch) -> Result<Batch, Deposed> {
         assert!(batch.has_room_for(0, 0), "{} changes in {} bytes are too many", batch.len(), batch.bytes());
-        if self.is_deposed() { Err(Deposed) } else { Ok(()) }
+        if self.adds_checksums.load(Ordering::Relaxed) {
+            batch.add_checksums();
+        }
+        if self.is_deposed() { Err(Deposed) } else { Ok(batch) }
     }
 
     /// Ends the term, so that a standby takes over without waiting for this leader's lease to end. Like any other call

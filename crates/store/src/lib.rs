@@ -7,6 +7,7 @@
 //! - At any instant, at most one leader of a role [is valid](Leader::is_valid).
 //! - Terms rise. Once a leader has been elected, no batch of an earlier one is ever applied.
 //! - A batch is applied whole, at most once, and never after a batch that was committed later.
+//! - No read returns a value that fails its checksum.
 //!
 //! An unreachable store is no error: calls wait until it is back.
 //!
@@ -24,6 +25,7 @@
 //! ```
 
 mod batch;
+mod checksum;
 pub mod election;
 mod embedded;
 mod etcd;
@@ -52,6 +54,7 @@ pub use location::Location;
 use crate::handover::UserKind;
 
 const RESTORE_ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const PAUSE_AFTER_DAMAGE: Duration = Duration::from_secs(2);
 
 /// A key and its value.
 pub type Entry = (Vec<u8>, Vec<u8>);
@@ -139,15 +142,20 @@ impl Role {
         }
     }
 
-    /// For a restore: becomes the leader, which fails if the role has a running leader, and deletes every key, lowest
-    /// first.
-    pub async fn take_and_clear(&self, min_term: u64) -> anyhow::Result<Leader> {
+    /// For a restore: becomes the leader, which fails if the role has a running leader.
+    pub async fn take(&self, min_term: u64) -> anyhow::Result<Leader> {
         let elected =
             tokio::time::timeout(RESTORE_ELECTION_TIMEOUT, self.campaign_from("a restore", min_term)).await;
-        let leader = elected.map_err(|_| anyhow::anyhow!("the store has a leader, or does not answer"))?;
+        elected.map_err(|_| anyhow::anyhow!("the store has a leader, or does not answer"))
+    }
+
+    /// Deletes every key, lowest first, even if its value is damaged.
+    pub async fn clear(&self, leader: &Leader) -> Result<(), Deposed> {
         loop {
-            let Ok(page) = self.scan_prefix(b"").next_page().await else { continue };
-            let Some(page) = page else { return Ok(leader) };
+            let Ok(page) = self.scan_prefix(b"").next_stored_page().await else { continue };
+            if page.is_empty() {
+                return Ok(());
+            }
             let mut batch = Batch::default();
             page.into_iter().take(MAX_BATCH_OPERATIONS).for_each(|(key, _)| batch.delete(key));
             leader.commit(batch).await?;
@@ -217,8 +225,8 @@ impl Role {
                 Backend::Etcd(scan) => scan.limit_page(1),
                 Backend::Embedded(scan) => scan.limit_page(1),
             }
-            if let Ok(page) = scan.next_page().await {
-                return page?.into_iter().next().map(|(key, _)| key);
+            if let Ok(page) = scan.next_stored_page().await {
+                return page.into_iter().next().map(|(key, _)| key);
             }
         }
     }
@@ -246,11 +254,27 @@ pub struct Scan(Backend<etcd::Scan, embedded::Scan>);
 impl Scan {
     /// The next keys, or `None` after the last. A page is never empty.
     pub async fn next_page(&mut self) -> Result<Option<Vec<Entry>>, Expired> {
-        let page = match &mut self.0 {
-            Backend::Etcd(scan) => scan.next_page().await?,
-            Backend::Embedded(scan) => scan.next_page().await?,
-        };
+        let mut page = self.next_stored_page().await?;
+        for (key, stored) in &mut page {
+            let Some(start) = checksum::verify(key, stored) else {
+                tracing::error!(
+                    "the store has no intact copy of {}, so this process waits. Start any member of etcd that is down. If \
+                     none is, restore a backup with --replace: see 'Back up and restore' in operations.md",
+                    key.escape_ascii()
+                );
+                tokio::time::sleep(PAUSE_AFTER_DAMAGE).await;
+                return Err(Expired);
+            };
+            stored.drain(..start);
+        }
         Ok((!page.is_empty()).then_some(page))
+    }
+
+    async fn next_stored_page(&mut self) -> Result<Vec<Entry>, Expired> {
+        match &mut self.0 {
+            Backend::Etcd(scan) => scan.next_page().await,
+            Backend::Embedded(scan) => scan.next_page().await,
+        }
     }
 
     async fn collect(mut self) -> Result<Vec<Entry>, Expired> {
@@ -262,8 +286,8 @@ impl Scan {
     }
 }
 
-/// The snapshot that a scan reads from is gone: the scan took over five seconds while its role was being written to, or
-/// an embedded store's disk failed under it. Start it again.
+/// The snapshot that a scan reads from is gone: the scan took over five seconds while its role was being written to, an
+/// embedded store's disk failed under it, or a value had no intact copy. Start it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the store no longer has the revision that the scan began at")]
 pub struct Expired;

@@ -194,6 +194,8 @@ pub struct TargetReport {
     /// The chains that it has begun to [read back](Grant::read_back). Each is in `lost_chains` until it has read intact.
     #[serde(default)]
     pub read_back: Vec<ChainId>,
+    /// Whether it was in the last [`Grant::draining`] that it had, for a rebuild of the table.
+    pub is_draining: Option<bool>,
 }
 
 /// The file system that holds a drive. A lab's drives share one.
@@ -440,4 +442,6 @@ pub struct Grant {
     /// Copies whose chunks must all be read once, because another copy is to be destroyed.
     #[serde(default)]
     pub read_back: Vec<(TargetId, ChainId)>,
+    /// The server's targets that an operator has ordered drained. The previous release does not say.
+    pub draining: Option<Vec<TargetId>>,
 }

@@ -54,6 +54,8 @@ pub enum Feature {
     Doubts,
     /// Meta stores which drives witness its log. An earlier release would record its positions on others.
     NamedWitnesses,
+    /// Each value in the stores of the manager and of meta has a checksum. An earlier release cannot read such a value.
+    StoreChecksums,
     /// Every drive has a list of its lost chunks, even if that is empty, so a missing list is damage.
     LostListsRequired,
     /// The manager stores in which drive incarnation a former holder was a holder. An earlier release would misread that.
@@ -74,6 +76,7 @@ impl Feature {
             Self::OwnedDirtyTails => FormatLevel(4),
             Self::Doubts => FormatLevel(5),
             Self::NamedWitnesses => FormatLevel(5),
+            Self::StoreChecksums => FormatLevel(6),
             Self::LostListsRequired | Self::DatedFormerHolders => FormatLevel(6),
             Self::LockedMappings => FormatLevel(6),
         }

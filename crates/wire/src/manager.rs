@@ -117,6 +117,9 @@ pub enum Request {
     /// Asks what this volume must know of the rollbacks of up to [`MAX_CHAINS_ASKED`] chains. Servers and admins only.
     /// Answered by `Rollbacks`.
     Rollbacks(u32, Vec<ChainId>),
+    /// The sender has served under this chain table, so a leader whose store lacks it must stop. Servers only. Answered by
+    /// `Done`.
+    ShowLineage(Lineage),
 }
 
 /// A manager's answer. Each [`Request`] says which variants it can get.

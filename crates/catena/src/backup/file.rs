@@ -2,8 +2,8 @@
 //! checksum.
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Read, Write};
-use std::path::Path;
+use std::io::{BufReader, BufWriter, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use catena_types::checksum;
@@ -26,14 +26,15 @@ pub enum Part {
 
 /// Writes a backup. The file gets its name only once it is complete and durable, and only its owner may read
 /// it.
-pub struct Writer<'a> {
-    path: &'a Path,
+pub struct Writer {
+    path: PathBuf,
     file: BufWriter<NamedTempFile>,
 }
 
-impl<'a> Writer<'a> {
-    pub fn create(path: &'a Path) -> Result<Self> {
-        let mut file = BufWriter::new(NamedTempFile::new_in(directory_of(path))?);
+impl Writer {
+    pub fn create(path: &Path) -> Result<Self> {
+        let path = destination(path)?;
+        let mut file = BufWriter::new(NamedTempFile::new_in(directory_of(&path))?);
         file.write_all(FORMAT)?;
         Ok(Self { path, file })
     }
@@ -49,10 +50,19 @@ impl<'a> Writer<'a> {
         self.add(&Part::End)?;
         let file = self.file.into_inner().map_err(|error| error.into_error())?;
         file.as_file().sync_all()?;
-        let size = file.persist(self.path)?.metadata()?.len();
-        File::open(directory_of(self.path))?.sync_all()?;
+        let size = file.persist(&self.path)?.metadata()?.len();
+        File::open(directory_of(&self.path))?.sync_all()?;
         Ok(size)
     }
+}
+
+/// The name to replace. A rename does not follow a symbolic link, and would replace a device or a FIFO too.
+fn destination(path: &Path) -> Result<PathBuf> {
+    match path.metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        found => ensure!(found?.is_file(), "it is not a regular file"),
+    }
+    path.read_link().map_or_else(|_| Ok(path.into()), |target| destination(&directory_of(path).join(target)))
 }
 
 fn directory_of(path: &Path) -> &Path {

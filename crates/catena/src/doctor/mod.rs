@@ -74,9 +74,12 @@ pub fn run(options: &Options, settings: &Settings) -> Result<()> {
         findings.fuse();
     }
     findings.limits();
-    let endpoints = Vec::from_iter(held.iter().filter_map(|(path, role)| findings.credentials(path, *role)));
-    if let Some(endpoint) = endpoints.first() {
+    let endpoints = Vec::from_iter(
+        held.iter().filter_map(|(path, role)| Some((path, findings.credentials(path, *role)?))),
+    );
+    if let Some(((_, endpoint), others)) = endpoints.split_first() {
         findings.cluster(endpoint, &managers);
+        others.iter().for_each(|(path, endpoint)| findings.acceptance(path, endpoint, &managers));
     }
     options.output.report(&findings, &findings)?;
     let problems = findings.0.iter().filter(|finding| finding.verdict == Verdict::Problem).count();

@@ -2,6 +2,7 @@
 //! wrong address among right ones goes unnoticed until a failover needs it.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use catena_store::ETCD_CONDITIONS;
@@ -42,6 +43,20 @@ impl Findings {
                     reason
                         .unwrap_or("no manager leads; run `catena doctor` on one, to see if it reaches etcd"),
                 )
+            }
+        }
+    }
+
+    /// Checks that the managers accept the credentials at `path`. [`Self::cluster`] reports those that do not answer.
+    pub(super) fn acceptance(&mut self, path: &Path, endpoint: &Endpoint, managers: &[SocketAddr]) {
+        for &address in managers {
+            match Caller::<Manager>::new(endpoint, address).call_blocking(&manager::Request::Metas, TIMEOUT) {
+                Ok(_) => return,
+                Err(error) if error.is_permanent() => {
+                    return self
+                        .problem("credentials", format!("{} cannot be used: {error}", path.display()));
+                }
+                Err(_) => {}
             }
         }
     }

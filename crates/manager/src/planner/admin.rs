@@ -141,6 +141,7 @@ impl Planner {
         let staying = self.fleet.targets.values().filter(|target| {
             target.record.intent == Intent::Serve
                 && self.fleet.is_present(target)
+                && target.report.failure.is_none()
                 && !targets.contains(&target.record.id)
         });
         let domains: BTreeSet<_> =

@@ -104,8 +104,8 @@ impl Planner {
     }
 
     fn take_departures(&self, target: TargetId, batch: &mut Batch) -> Departures {
-        match batch.records.remove(&Key::Departures(target)) {
-            Some(Some(Record::Departures(_, departures))) => departures,
+        match batch.take(Key::Departures(target)) {
+            Some(Record::Departures(_, departures)) => departures,
             _ => self.departures.get(&target).cloned().unwrap_or_default(),
         }
     }

@@ -131,7 +131,7 @@ impl Planner {
 
     /// Whether a target may join a chain, leaving aside join limits and failure domains. A chain that cannot
     /// take writes accepts a draining, slow or suspect target, and a stalled one if there is no other. A
-    /// chain that has unreconciled replicas waits for those.
+    /// chain that has unreconciled replicas waits for those. A draining member may return if nothing can take its place.
     pub(super) fn is_acceptable_joiner(&self, chain: &ChainRecord, target: &Target) -> bool {
         let server = target.record.server;
         let is_partitioned = |membership: &Membership| {
@@ -142,8 +142,15 @@ impl Planner {
                 && (self.suspects.verdict_on(target) < Some(Verdict::Stalled)
                     || !self.has_substitute(chain, target.record.id))
         };
+        let is_stand_in = || {
+            target.record.intent == Intent::Drain
+                && self.is_sound(target)
+                && chain.members.len() < usize::from(self.settings.copies)
+                && chain.former.contains(&target.record.id)
+                && !self.has_substitute(chain, target.record.id)
+        };
         let is_overlooked = Bug::FaultyJoinerKept.is_on() && target.record.intent == Intent::Serve;
-        (self.is_eligible(target) || is_last_resort() || is_overlooked)
+        (self.is_eligible(target) || is_last_resort() || is_stand_in() || is_overlooked)
             && (chain.unreconciled.is_empty() && !chain.is_suspect
                 || chain.is_unreconciled(target.record.id)
                 || self.has_waited_for_reconciliation(chain))
@@ -170,9 +177,11 @@ impl Planner {
     }
 
     pub(super) fn is_eligible(&self, target: &Target) -> bool {
-        target.record.intent == Intent::Serve
-            && self.suspects.verdict_on(target).is_none()
-            && !self.suspects.blames(target.record.server)
+        target.record.intent == Intent::Serve && self.is_sound(target)
+    }
+
+    fn is_sound(&self, target: &Target) -> bool {
+        self.suspects.verdict_on(target).is_none() && !self.suspects.blames(target.record.server)
     }
 
     fn advance_joiner(&mut self, chain: &mut ChainRecord, membership: Membership, stage: JoinStage) {

@@ -12,12 +12,12 @@ use std::time::Duration;
 
 use catena_types::heartbeat::{Grant, GrantId, Heartbeat, Note};
 use catena_types::sabotage::Bug;
-use catena_types::{Chain, ChainId, Moment};
+use catena_types::{Chain, ChainId, Moment, TargetId};
 use catena_wire::manager::Response;
 
 use super::Planner;
 use super::fleet::Server;
-use super::record::{ChainRecord, Membership, ServerId};
+use super::record::{ChainRecord, Intent, Membership, ServerId};
 
 /// The rates of two clocks differ by at most one part in this many.
 const DRIFT_DIVISOR: u32 = 20;
@@ -153,6 +153,7 @@ impl Planner {
         let withheld = server.targets.iter().flat_map(|&target| {
             self.fleet.targets[&target].withheld.keys().map(move |&chain| (target, chain))
         });
+        let is_draining = |target: &TargetId| self.fleet.targets[target].record.intent == Intent::Drain;
         Grant {
             id: grant_id,
             lineage_id: self.lineages.lineage_id,
@@ -167,6 +168,7 @@ impl Planner {
             other_copies: self.other_copies(heartbeat),
             volumes: self.lineages.committed_volumes(),
             overfull_volumes: Vec::new(),
+            draining: Some(server.targets.iter().copied().filter(is_draining).collect()),
         }
     }
 
@@ -179,7 +181,8 @@ impl Planner {
             // changes.
             self.table.changed_since(known).map(ChainRecord::chain).collect()
         } else {
-            let records = server.chains.iter().map(|&chain| &self.table[chain].record);
+            // The drives of an abandoned chain are gone, so all the others remember it for a rebuild of the table.
+            let records = server.chains.union(&self.table.abandoned).map(|&chain| &self.table[chain].record);
             records.filter(|record| record.revision > known).map(ChainRecord::chain).collect()
         }
     }

@@ -9,6 +9,7 @@
 //! too, and a planner takes the later of its own and theirs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 
 use catena_types::heartbeat::{Heartbeat, Lineage, TargetReport, VolumeLineages};
 use catena_types::{ChainId, ChainVersion, Era, Moment, TargetId, VolumeRevisions};
@@ -154,15 +155,23 @@ impl Planner {
         }
     }
 
+    /// Stops this manager if `server`, which may be getting its lease from another, has seen a later table.
+    pub fn check_against(&mut self, lineage: Lineage, server: impl Display) {
+        if lineage.lineage_id == self.lineages.lineage_id && lineage.revision > self.table.revision() {
+            self.refuse_store("is an old copy", server);
+        }
+    }
+
+    fn refuse_store(&mut self, flaw: &str, server: impl Display) {
+        self.stop_for(format!(
+            "the manager's store {flaw}: {server} holds data under a chain table that it lacks. Nothing has been changed. \
+             Start the manager with the --store that this cluster last used. If that is lost, see 'catena restore'"
+        ));
+    }
+
     pub(super) fn check_lineage(&mut self, heartbeat: &Heartbeat) -> Result<(), String> {
         if let Some(flaw) = heartbeat.targets.iter().find_map(|report| self.flaw_shown_by(report)) {
-            self.lineages.wrong_store.get_or_insert_with(|| {
-                format!(
-                    "the manager's store {flaw}: {} holds data under a chain table that it lacks. Nothing has \
-                     been changed. Start the manager with the --store that this cluster last used. If that is lost, see 'catena restore'",
-                    heartbeat.server
-                )
-            });
+            self.refuse_store(flaw, &heartbeat.server);
         }
         if let Some(reason) = self.wrong_store() {
             return Err(reason.into());

@@ -118,6 +118,9 @@ use self::upgrade::Upgrade;
 /// No step adds records to a batch beyond this number, except to finish admitting one server. This bounds a
 /// commit's size, and the time for which planning keeps heartbeats waiting.
 const BATCH_RECORDS: usize = 2048;
+/// Likewise for the records' bytes, some of which grow with the number of volumes. The rest of the store's limit is for
+/// the keys and the last step.
+const BATCH_BYTES: usize = catena_store::MAX_BATCH_BYTES / 4;
 /// How long a chain keeps priority after a client asks for it. A client whose call is stuck asks several
 /// times in this span.
 const AWAITED_FOR: Duration = Duration::from_millis(500);
@@ -226,11 +229,19 @@ struct Batch {
     /// Servers that lose their name or a drive in this batch. They get no grants while it is being committed.
     displaced: BTreeSet<ServerId>,
     chain_count: u64,
+    /// The encoded size of `records`.
+    bytes: usize,
 }
 
 impl Batch {
     fn put(&mut self, record: Record) {
+        self.take(record.key());
+        self.bytes += record.bytes();
         self.records.insert(record.key(), Some(record));
+    }
+
+    fn take(&mut self, key: Key) -> Option<Record> {
+        self.records.remove(&key).flatten().inspect(|record| self.bytes -= record.bytes())
     }
 
     fn has(&self, key: Key) -> bool {
@@ -238,7 +249,7 @@ impl Batch {
     }
 
     fn is_full(&self) -> bool {
-        self.records.len() >= BATCH_RECORDS
+        self.records.len() >= BATCH_RECORDS || self.bytes >= BATCH_BYTES
     }
 }
 

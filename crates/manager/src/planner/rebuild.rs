@@ -2,8 +2,8 @@
 //!
 //! A backup's chains cannot be trusted: a member may have left since, and missed writes. So every drive
 //! remembers the last version that it saw of each of its chains, and the highest version wins. The backup
-//! says which servers must report, and supplies the commit sequences, the operator's orders and the volumes'
-//! lineages.
+//! says which servers must report, and supplies the commit sequences and the volumes' lineages. The drives
+//! also remember which chains were abandoned, and whether they themselves were being drained.
 //!
 //! Invariants:
 //! - Every version, revision and term is in an [`Era`] that no drive has been in.
@@ -301,8 +301,9 @@ impl TableRebuild {
             } else {
                 as_awaiting_admission(reported, before)
             };
-            record.intent =
-                before.map(|it| it.intent).filter(|&it| it == Intent::Drain).unwrap_or(Intent::Serve);
+            let is_draining =
+                report.is_draining.unwrap_or(before.is_some_and(|it| it.intent == Intent::Drain));
+            record.intent = if is_draining { Intent::Drain } else { Intent::Serve };
             self.targets.insert(report.id, record);
         }
     }

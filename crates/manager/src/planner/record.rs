@@ -50,6 +50,10 @@ pub enum Record {
 }
 
 impl Record {
+    pub(super) fn bytes(&self) -> usize {
+        postcard::experimental::serialized_size(self).expect("records can be encoded")
+    }
+
     pub fn key(&self) -> Key {
         match self {
             Self::Server(server) => Key::Server(server.id),

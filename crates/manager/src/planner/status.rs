@@ -286,6 +286,22 @@ impl Planner {
         }
     }
 
+    /// Servers can change their domains after their chains were placed. A chain with an extra member is being moved.
+    fn shared_domain_warning(&self) -> Option<String> {
+        let settled = self.table.records().filter(|it| it.members.len() <= usize::from(self.settings.copies));
+        let count = settled
+            .filter(|chain| {
+                chain.members.iter().skip(1).any(|it| self.shares_domain(it.target, &chain.members))
+            })
+            .count();
+        (count > 0).then(|| {
+            format!(
+                "{count} chains have several copies in one failure domain, which one failure can take together. They move \
+                 once another domain has room: check each server's `domain`, or add servers."
+            )
+        })
+    }
+
     fn warnings(&self) -> Vec<String> {
         let mut warnings = Vec::from_iter(self.rollback_warning());
         warnings.extend(self.possible_rollback_warning());
@@ -316,6 +332,7 @@ impl Planner {
             ));
         }
         warnings.extend(self.repair_room_warning());
+        warnings.extend(self.shared_domain_warning());
         warnings.extend(self.faulty_parts().map(|part| format!("Faulty: {}: {}.", part.name, part.reason)));
         if self.fleet.are_evictions_postponed()
             && !self.fleet.servers.values().any(|server| self.fleet.answers(server))

@@ -77,6 +77,11 @@ impl Upgrade {
 }
 
 impl Planner {
+    /// The level that the store has recorded.
+    pub fn format_level(&self) -> FormatLevel {
+        self.upgrade.level
+    }
+
     /// Notes the release of a node that calls from `ip`. Answers `FormatLevel`, `NotYet` or `Refused`.
     pub fn report_release(&mut self, report: &ReleaseReport, ip: IpAddr, now: Moment) -> Response {
         self.advance(now);

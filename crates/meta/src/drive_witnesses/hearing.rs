@@ -78,14 +78,17 @@ impl<F: Fn(LogPosition)> Hearing<'_, F> {
             // The store will be refused, whatever the others know.
             return Ok(Vec::new());
         }
-        // Each had a position when it was named, so one that has none has lost its record.
-        let heard = answers.iter().filter(|(_, it)| !it.terms.is_empty());
-        let mut heard = BTreeMap::from_iter(heard.map(|(target, it)| (*target, it.is_complete)));
+        // Each had a position when it was named, so one that has none has lost its record, as an emptied drive has.
+        let (blank, heard): (Vec<_>, Vec<_>) = answers.iter().partition(|(_, it)| it.terms.is_empty());
+        let mut heard = BTreeMap::from_iter(heard.iter().map(|(target, it)| (*target, it.is_complete)));
         heard.extend(self.absences.dismissed().into_iter().map(|target| (target, true)));
         Ok(unheard_quorum(
             &roster.current,
             |it| heard.get(&it.target).copied(),
-            |it| fleet.is_some_and(|fleet| fleet.get(it.target).is_none()),
+            |it| {
+                blank.iter().any(|(target, _)| *target == it.target)
+                    || fleet.is_some_and(|fleet| fleet.get(it.target).is_none())
+            },
         ))
     }
 

@@ -6,7 +6,7 @@
 //! - Every session is gone, and its lease has run out, before the store can be served from.
 //! - Bytes that have been lost or overwritten since the backup read as an error (`damage`). Bytes that were added are
 //!   trimmed before a file grows.
-//! - The storage servers refuse every writer of an earlier era before the store can be served from.
+//! - The storage servers refuse every writer of an earlier era before the chunks are compared with the backup.
 //! - Every chunk of an earlier era is frozen for good, since a snapshot in another backup may have it.
 //! - The backup may be restored again, so the chunks that writes replace are kept as for a new backup.
 //! - No chunk of an earlier era is deleted until the operator has finished the restore.
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_chunk_client::ChunkClient;
-use catena_store::{Batch, Leader, Role, Store};
+use catena_store::{Batch, Leader, Store};
 use catena_types::heartbeat::Lineage;
 use catena_types::{Epoch, Era, Feature, FormatLevel};
 use catena_wire::meta::{BackupPage, Kind, Name, Serial, Unsynced, VolumeId};
@@ -128,11 +128,17 @@ impl Image {
             "the store holds volume {}. To erase that, and all that is newer than the backup, add --replace",
             volume.0
         );
+        self.reader.check_whole()?;
         let leases_end = Instant::now() + LEASE_EXPIRES_AFTER;
         let era = new_era(&lineage_guard, Lineage { lineage_id, revision: self.reader.revision() }).await?;
         await_meta_exit(&lineage_guard).await?;
         // Until then a mount may still be writing. The drives have recorded the era by then, too.
         sleep_until(leases_end).await;
+
+        // Whatever can refuse the restore comes before the fence, after which the volume's old store is of no use.
+        survey::check_chains(volume, chunks)?;
+        let leader = role.take(era.first_term()).await.context("stop the volume's meta servers first")?;
+        fence(&lineage_guard, era, lineage_id).await?;
 
         let mut tree = self.reader.into_tree();
         let backup = BackupTime::of(&tree, epoch);
@@ -140,7 +146,7 @@ impl Image {
         begin_anew(&mut tree, era);
         let damaged = survey::record_damage(&mut tree, (&backup, era), &lineage_guard, chunks).await?;
         freeze(&mut tree, era);
-        write(&lineage_guard, &role, &tree, era, lineage_id).await?;
+        write(&lineage_guard, &leader, &tree, era, lineage_id).await?;
         Ok(Restored { files: tree.inodes.len() as u64, damaged })
     }
 }
@@ -264,21 +270,27 @@ fn freeze(tree: &mut Tree, era: Era) {
     }
 }
 
+/// Returns once the storage servers refuse every change from before `era`.
+async fn fence(lineage_guard: &LineageGuard<'_>, era: Era, lineage_id: u64) -> Result<()> {
+    lineage_guard.record(Lineage { lineage_id, revision: era.first_revision() }).await?;
+    // By then each storage server has learnt of the volume's era from a grant, or has no lease.
+    sleep(STORAGE_LEASE_ENDS_AFTER).await;
+    Ok(())
+}
+
 /// The lineage ID is written last: until then a meta server treats the store as empty.
 async fn write(
     lineage_guard: &LineageGuard<'_>,
-    role: &Role,
+    leader: &Leader,
     tree: &Tree,
     era: Era,
     lineage_id: u64,
 ) -> Result<()> {
-    let leader =
-        role.take_and_clear(era.first_term()).await.context("stop the volume's meta servers first")?;
-    let revision = write_log(&leader, tree, era).await?;
+    leader.use_format_level(tree.format_level);
+    lineage_guard.role.clear(leader).await?;
+    let revision = write_log(leader, tree, era).await?;
     lineage_guard.record(Lineage { lineage_id, revision }).await?;
-    // By then each storage server has learnt of the volume's era from a grant, or has no lease.
-    sleep(STORAGE_LEASE_ENDS_AFTER).await;
-    write_lineage_id(&leader, lineage_id).await?;
+    write_lineage_id(leader, lineage_id).await?;
     leader.resign().await;
     Ok(())
 }

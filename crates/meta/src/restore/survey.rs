@@ -19,6 +19,25 @@ use crate::worker::in_parallel;
 const THREADS: usize = 32;
 const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Fails if a survey would, because some chain does not answer.
+pub fn check_chains(volume: VolumeId, chunks: &ChunkClient) -> Result<()> {
+    let end = Some(ChunkId { inode: volume.last_inode(), ..ChunkId::default() });
+    on_every_chain(chunks, |chain| chunks.inspect(chain, end, false, Deadline::within(TIMEOUT)).map(drop))
+        .map(drop)
+}
+
+fn on_every_chain<T: Send>(
+    chunks: &ChunkClient,
+    job: impl Fn(ChainId) -> Result<T, Error> + Sync,
+) -> Result<Vec<T>> {
+    let run = || -> Result<_, Error> {
+        chunks.wait_for_table(Deadline::within(TIMEOUT))?;
+        let chains = Vec::from_iter((0..chunks.chain_count()).map(ChainId));
+        in_parallel(&chains, THREADS, |&chain| job(chain)).into_iter().collect()
+    };
+    tokio::task::block_in_place(run).context("every chain must serve, or be abandoned: see 'catena status'")
+}
+
 /// Returns the paths of the files, live or in snapshots, that have lost bytes or may have. Those now read as an error.
 pub async fn record_damage(
     tree: &mut Tree,
@@ -27,8 +46,9 @@ pub async fn record_damage(
     chunks: &ChunkClient,
 ) -> Result<Vec<Name>> {
     let survey = Survey { tree, volume: guard.volume, backup, chunks, expected: Expected::of(tree) };
-    let Found { changed, in_doubt } = tokio::task::block_in_place(|| survey.search_all())
-        .context("every chain must serve, or be abandoned: see 'catena status'")?;
+    let Found { changed, in_doubt } = survey
+        .search_all()
+        .context("the volume's old store is refused from now on, so repeat the restore")?;
 
     let mut damaged = BTreeSet::from_iter(survey.expected.unseen().into_iter().map(|(_, chunk)| chunk));
     damaged.extend(changed.iter().map(|it| it.chunk));
@@ -72,12 +92,9 @@ struct Found {
 }
 
 impl Survey<'_> {
-    fn search_all(&self) -> Result<Found, Error> {
-        self.chunks.wait_for_table(Deadline::within(TIMEOUT))?;
-        let chains = Vec::from_iter((0..self.chunks.chain_count()).map(ChainId));
+    fn search_all(&self) -> Result<Found> {
         let mut all = Found::default();
-        for found in in_parallel(&chains, THREADS, |&chain| self.search(chain)) {
-            let Found { changed, in_doubt } = found?;
+        for Found { changed, in_doubt } in on_every_chain(self.chunks, |chain| self.search(chain))? {
             all.changed.extend(changed);
             all.in_doubt.extend(in_doubt);
         }

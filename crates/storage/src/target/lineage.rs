@@ -23,10 +23,12 @@ pub struct LineageGuard {
 
 struct Seen {
     lineage: Option<Lineage>,
-    /// Includes chains that the drive has left, so that a table rebuild learns where they went.
+    /// Includes chains that the drive has left, and all abandoned ones, so that a table rebuild learns what became of them.
     chains: BTreeMap<ChainId, Chain>,
     are_chains_recorded: bool,
     volumes: VolumeLineages,
+    /// Recorded together with `volumes`.
+    is_draining: Option<bool>,
     are_volumes_recorded: bool,
     /// The drive has lost writes from before it recorded `volumes`, and has had no grant since.
     is_older_than_volumes: bool,
@@ -44,6 +46,7 @@ impl LineageGuard {
             chains,
             are_chains_recorded: true,
             volumes: drive.volumes(),
+            is_draining: drive.is_draining(),
             are_volumes_recorded: true,
             is_older_than_volumes: drive.is_older_than_its_volumes(),
             format_level,
@@ -75,6 +78,10 @@ impl LineageGuard {
         self.latest.lock().format_level
     }
 
+    pub fn is_draining(&self) -> Option<bool> {
+        self.latest.lock().is_draining
+    }
+
     pub fn chains(&self) -> Vec<Chain> {
         self.latest.lock().chains.values().cloned().collect()
     }
@@ -94,10 +101,16 @@ impl LineageGuard {
             latest.format_level = latest.format_level.max(grant.format_level);
             latest.are_volumes_recorded &= !std::mem::take(&mut latest.is_older_than_volumes);
             latest.are_volumes_recorded &= !latest.volumes.merge(&grant.volumes);
+            let is_draining = grant.draining.as_ref().map(|all| all.contains(&self.target));
+            latest.are_volumes_recorded &=
+                std::mem::replace(&mut latest.is_draining, is_draining) == is_draining;
         }
         for chain in &grant.chains {
             let known = latest.chains.get(&chain.id);
-            if known.map_or_else(|| involves(chain, self.target), |known| known.version < chain.version) {
+            if known.map_or_else(
+                || chain.abandoned || involves(chain, self.target),
+                |known| known.version < chain.version,
+            ) {
                 latest.chains.insert(chain.id, chain.clone());
                 latest.are_chains_recorded = false;
             }
@@ -128,7 +141,7 @@ impl LineageGuard {
             return;
         }
         let volumes = self.latest.lock().volumes.clone();
-        if let Err(error) = drive.record_volumes(&volumes) {
+        if let Err(error) = drive.record_volumes(&volumes, self.is_draining()) {
             self.latest.lock().are_volumes_recorded = false;
             tracing::debug!(%error, "cannot record the volumes' lineages");
         }

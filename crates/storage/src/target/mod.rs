@@ -245,6 +245,7 @@ impl Target {
             volume_bytes,
             staged_versions: if with_inventory { self.drive.staged_versions() } else { Vec::new() },
             file_system: *self.file_system.lock(),
+            is_draining: self.lineage_guard.is_draining().filter(|_| with_chains),
             was_granted: Some(self.was_granted.load(Relaxed)),
             age: (with_chains || !self.was_granted.load(Relaxed)).then(|| self.lineage_guard.age()),
         }

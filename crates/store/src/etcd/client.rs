@@ -261,6 +261,17 @@ impl Client {
         outcome
     }
 
+    /// Reads from this very member, without making it the preferred one.
+    pub async fn read_from(
+        &self,
+        member: usize,
+        range: Range,
+        time_limit: Duration,
+    ) -> Result<RangeAnswer, Status> {
+        let outcome = self.exchange(member, RANGE, range, time_limit).await;
+        outcome.inspect(|_| self.connections[member].lock().unanswered_since = None)
+    }
+
     /// One request and its answer, with nothing logged.
     pub async fn exchange<Answer: Message + Default + 'static>(
         &self,

@@ -20,12 +20,14 @@
 mod admin;
 mod bids;
 mod client;
+mod damage;
 mod members;
 mod messages;
 mod renewal;
 mod scan;
 mod upkeep;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -162,6 +164,8 @@ pub struct Role {
     data_prefix: Vec<u8>,
     leader_address: Mutex<Option<String>>,
     members_checked: OnceCell<()>,
+    /// The members that are being reported for a value that fails its checksum.
+    damaged_members: Mutex<BTreeSet<usize>>,
     /// When this process last checked that etcd had lost nothing, or saw a leader write, which has checked that itself.
     checked_at: Mutex<Option<Sighting>>,
 }
@@ -185,6 +189,7 @@ impl Role {
             data_prefix: key("data/"),
             leader_address: Mutex::default(),
             members_checked: OnceCell::new(),
+            damaged_members: Mutex::default(),
             checked_at: Mutex::default(),
         }
     }
@@ -196,6 +201,7 @@ impl Role {
     pub async fn check_members(self: &Arc<Self>) -> anyhow::Result<()> {
         let check = || {
             tokio::spawn(upkeep::watch(Arc::downgrade(self)));
+            tokio::spawn(upkeep::watch_members(Arc::downgrade(self)));
             members::check(&self.client)
         };
         self.members_checked.get_or_try_init(check).await.copied()

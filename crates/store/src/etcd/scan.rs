@@ -34,6 +34,7 @@ impl Scan {
     pub async fn next_page(&mut self) -> Result<Vec<Entry>, Expired> {
         let Some(rest) = &mut self.rest else { return Ok(Vec::new()) };
         let answer = read_page(&self.role, rest).await?;
+        let answer = self.role.mend(rest, answer).await;
         match answer.entries.last().filter(|_| answer.more) {
             Some(last) => {
                 let bytes: usize =

@@ -10,7 +10,8 @@ use tonic::{Code, Status};
 
 use super::Role;
 use super::client::{Client, GRANT_ROOT, RECOVER_SPACE, is_denial};
-use super::messages::{self, AlarmList, Compact, StatusAnswer};
+use super::members::RAFT_TERM_KEY;
+use super::messages::{self, AlarmList, Compact, Range, StatusAnswer};
 
 /// Begins the name of each condition that concerns etcd.
 pub const ETCD_CONDITIONS: &str = "etcd_";
@@ -18,6 +19,7 @@ pub const ETCD_CONDITIONS: &str = "etcd_";
 pub const ETCD_ALARM: &str = "etcd_alarm";
 const UNCOMPACTED: &str = "etcd_uncompacted";
 const SIZE_UNKNOWN: &str = "etcd_size_unknown";
+const MEMBER_DOWN: &str = "etcd_member_down";
 
 /// How long a replaced value is kept at least, for scans that are under way. A busy volume writes
 /// gigabytes in a minute, and history counts against etcd's quota.
@@ -26,6 +28,10 @@ const HISTORY: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 5 });
 const MAX_FAILED_COMPACTIONS: u32 = 6;
 const INSPECTION_INTERVAL: Duration = Duration::from_secs(5);
 const TIME_LIMIT: Duration = Duration::from_millis(125);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_TIME_LIMIT: Duration = Duration::from_secs(2);
+/// A member's restart, or an election, fails fewer probes in a row than this.
+const MAX_FAILED_PROBES: u32 = 6;
 
 /// Remembers a revision, and drops what came before it once it is [`HISTORY`] old. Each leader has one.
 #[derive(Default)]
@@ -93,6 +99,31 @@ pub async fn watch(role: Weak<Role>) {
         let failure = "the certificate for etcd is unusable, so this server could not start again";
         conditions::watch("etcd_certificate", failure, client.check_certificate());
         sleep(INSPECTION_INTERVAL).await;
+    }
+}
+
+/// Calls go to whichever member answers, so nothing else would show that etcd cannot spare another.
+pub async fn watch_members(role: Weak<Role>) {
+    let Some(client) = role.upgrade().map(|role| Client::new(&role.cluster)) else { return };
+    let mut failures = vec![0_u32; client.urls().len()];
+    while role.strong_count() > 0 {
+        sleep(PROBE_INTERVAL).await;
+        for (member, failures) in failures.iter_mut().enumerate() {
+            // Only a member that reaches etcd's leader answers a read.
+            let answer = client.read_from(member, Range::of(RAFT_TERM_KEY), PROBE_TIME_LIMIT).await;
+            *failures = if answer.is_ok() { 0 } else { failures.saturating_add(1) };
+        }
+        let silent = client.urls().into_iter().zip(&failures).filter(|&(_, &it)| it >= MAX_FAILED_PROBES);
+        match Vec::from_iter(silent.map(|(url, _)| url)).join(", ").as_str() {
+            "" => conditions::clear(MEMBER_DOWN),
+            urls => {
+                let text = format!(
+                    "etcd does not answer at {urls}, so another failure may stop the cluster; start that member, or see \
+                     'Replace a member of etcd' in operations.md"
+                );
+                conditions::raise(MEMBER_DOWN, Health::Warning, text);
+            }
+        }
     }
 }
 

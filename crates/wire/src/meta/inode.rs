@@ -41,10 +41,22 @@ impl VolumeId {
         self.inode(1)
     }
 
-    /// A path from the volume's root, as operators are shown it.
+    /// A path from the volume's root, as operators are shown it. It takes one line, and is no other file's: a backslash,
+    /// a control character and a byte that is not UTF-8 are spelled as `\xNN`.
     pub fn show_path(self, path: &[u8]) -> String {
-        let prefix = if self.0 == 0 { String::new() } else { format!("volume {}: ", self.0) };
-        prefix + &String::from_utf8_lossy(path)
+        let mut shown = if self.0 == 0 { String::new() } else { format!("volume {}: ", self.0) };
+        let spell = |byte: u8| format!("\\x{byte:02x}");
+        for part in path.utf8_chunks() {
+            for letter in part.valid().chars() {
+                if letter.is_control() || matches!(letter, '\\' | '\u{2028}' | '\u{2029}') {
+                    shown.extend(letter.to_string().bytes().map(spell));
+                } else {
+                    shown.push(letter);
+                }
+            }
+            shown.extend(part.invalid().iter().copied().map(spell));
+        }
+        shown
     }
 }
 

@@ -97,6 +97,7 @@ impl Bay {
             drive_number: drive_number as u16,
             open_sequence: 0,
             was_granted: None,
+            is_draining: None,
             age: Some(drive.age.clone()),
             commit_sequence: drive.commit_sequence,
             commit_sequence_at_open: self.commit_sequence_at_open,

@@ -423,6 +423,10 @@ impl Cluster {
             self.timed(Planner::committed);
         }
         if let Some(changes) = self.timed(Planner::plan) {
+            assert!(
+                crate::leadership::encode(&changes).has_room_for(0, 0),
+                "the store would refuse the batch"
+            );
             self.largest_batch = self.largest_batch.max(changes.len());
             self.in_flight = Some((self.now + self.commit_time, changes));
         }

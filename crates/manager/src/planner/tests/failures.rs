@@ -1,8 +1,8 @@
 //! Servers, drives, links and managers that fail.
 
-use catena_types::heartbeat::Note;
+use catena_types::heartbeat::{Lineage, Note};
 use catena_types::{ChainId, ChainVersion};
-use catena_wire::manager::TargetState;
+use catena_wire::manager::{Admin, TargetState};
 
 use super::cluster::{Cluster, State};
 use super::{ms, seconds};
@@ -287,4 +287,30 @@ fn a_member_that_has_a_write_which_the_head_has_lost_stays_and_the_head_leaves()
     [Note::Broken, Note::Ahead].into_iter().for_each(|note| cluster.note(members[1], id, note));
     cluster.until(seconds(3), |cluster| cluster.members(id) != members);
     assert_eq!(cluster.members(id), members[1..]);
+}
+
+#[test]
+fn the_loss_of_a_rack_under_many_volumes_is_committed_in_batches_that_the_store_takes() {
+    let mut cluster = Cluster::empty(Settings { expect_servers: Some(60), ..Settings::default() });
+    (0..60).for_each(|index| _ = cluster.add(&format!("rack-{}", index / 20), 4));
+    cluster.until_replicated(seconds(60));
+    for volume in 0..4000 {
+        cluster.planner.record_volume(volume, Lineage { lineage_id: 1, revision: 1 << 40 });
+    }
+    cluster.run(ms(100));
+    cluster.set(0..20, State::Killed);
+    cluster.until(seconds(10), |cluster| (0..20).all(|index| cluster.memberships(index) == 0));
+}
+
+#[test]
+fn a_draining_server_returns_to_the_chains_in_which_nothing_can_replace_it() {
+    let mut cluster = Cluster::of(4);
+    cluster.set([0], State::Killed);
+    cluster.run(seconds(5));
+    cluster.order(Admin::Drain, 1, None);
+    let held = cluster.memberships(1);
+    cluster.set([1], State::Killed);
+    cluster.run(seconds(15));
+    cluster.restart(1);
+    cluster.until(seconds(60), |cluster| cluster.memberships(1) >= held);
 }
