@@ -1,6 +1,6 @@
 # A graft is renamed with its parent
 
-**Status:** open. **Kind:** broken promise. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** broken promise. **Area:** metadata and backups.
 
 **How it showed.** An ordinary user renamed the directory above a graft. The volume moved with it, and a new directory at the old path took its writes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A rename checks only for schedules above grafts (`meta/src/volume/namespace.rs`).
 
-**Fix.** None has been built. Give `EBUSY` if a graft lies below the directory.
+**Fix.** A rename gives `EBUSY` if a graft lies below the directory. That replaces the check for schedules.
 
-**Test.** `test_a_graft_cannot_be_moved_by_renaming_its_parent` in `testing/regressions/test_grafts.py` is expected to fail.
+**Cost.** Such a directory can never be renamed.
+
+**Test.** `test_a_graft_cannot_be_moved_by_renaming_its_parent` in `testing/regressions/test_grafts.py`.

@@ -1,6 +1,6 @@
 # The status omits files that a restore has lost
 
-**Status:** open. **Kind:** broken promise. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** broken promise. **Area:** metadata and backups.
 
 **How it showed.** Three files were replaced or punched after a backup, which was then restored. The restore and `catena fsck` listed them, and they gave `EIO`.
 After `catena restore finish`, the status said `healthy`, and `doctor` found nothing.
@@ -9,6 +9,8 @@ After `catena restore finish`, the status said `healthy`, and `doctor` found not
 
 **Cause.** A deleted chunk needs no record to give an error, so meta keeps none. Only a comparison of the tree with the chains finds it.
 
-**Fix.** None has been built. The restore could record missing chunks as lost ranges, and meta could report how many files have any.
+**Fix.** From level 6, the restore records the first of each run of lost chunks. Meta drops a row once no file or snapshot has that chunk, and the status has the condition `files_lost` while a row is left.
 
-**Test.** `test_the_status_tells_of_files_that_a_restore_has_lost` in `testing/regressions/test_restores.py` is expected to fail.
+**Cost.** `catena status` exits with 6 after such a restore, until the files are deleted or replaced. Rewriting only the first lost chunk of a run ends its alert early, though `fsck` still lists the file.
+
+**Test.** `test_the_status_tells_of_files_that_a_restore_has_lost` in `testing/regressions/test_restores.py`.

@@ -1,6 +1,6 @@
 # A volume that was started by mistake stops all backups
 
-**Status:** open. **Kind:** broken promise. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** broken promise. **Area:** metadata and backups.
 
 **How it showed.** A meta server ran for a few seconds with a mistyped `--volume`, which was never grafted. From then on `backup` and `fsck` failed, and the status said that the cluster was unavailable.
 No command removes the volume.
@@ -9,6 +9,9 @@ No command removes the volume.
 
 **Cause.** The manager records each volume for good (`manager/src/planner/lineage.rs`), and a backup needs every recorded one.
 
-**Fix.** None has been built. Ignore an empty volume that was never grafted, or let the operator forget it.
+**Fix.** `catena forget --volume N` leaves a volume that is grafted nowhere out of the status, backups and `fsck`. It deletes nothing, and the volume counts again once a meta server leads it.
+Ignoring such a volume without an order would be a guess, because its files cannot be counted while it is down.
 
-**Test.** `test_a_volume_that_was_started_by_mistake_and_never_grafted_does_not_stop_backups` in `testing/regressions/test_grafts.py` is expected to fail.
+**Cost.** It needs level 6.
+
+**Test.** `test_a_volume_that_was_started_by_mistake_and_never_grafted_does_not_stop_backups` in `testing/regressions/test_grafts.py`.

@@ -1,6 +1,6 @@
 # A volume can be grafted twice, which moves working directories
 
-**Status:** open. **Kind:** wrong answer. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** wrong answer. **Area:** metadata and backups.
 
 **How it showed.** One volume was grafted at two paths, which cannot be undone. A job worked under one, and another process listed the other.
 The job's `../settings` then read another directory's file.
@@ -9,6 +9,9 @@ The job's `../settings` then read another directory's file.
 
 **Cause.** Nothing checks that a volume has no graft yet (`meta/src/volume/namespace.rs`). The kernel gives a directory one parent, and moves it to the path that was last looked up.
 
-**Fix.** None has been built. Refuse a volume that is grafted already.
+**Fix.** Meta refuses a second graft of a volume within its own, and `catena graft` first asks every volume with a lower number.
+No transaction spans volumes, so two commands that graft one volume into two others at the same instant can both succeed. Second grafts that exist already stay.
 
-**Test.** `test_a_second_graft_of_a_volume_does_not_move_its_working_directories` in `testing/regressions/test_grafts.py` is expected to fail.
+**Cost.** `catena graft` needs a leader of this release for each of those volumes.
+
+**Test.** `test_a_second_graft_of_a_volume_does_not_move_its_working_directories` in `testing/regressions/test_grafts.py`.

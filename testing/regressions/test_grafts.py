@@ -32,7 +32,6 @@ def spawn_meta(lab: Lab, volume: int) -> Command:
     return meta
 
 
-@known_issue("volume-can-be-grafted-twice")
 def test_a_second_graft_of_a_volume_does_not_move_its_working_directories(lab: Lab) -> None:
     lab.up("--volumes=2", mounts=1)
     lab.path(0, "teams").mkdir()
@@ -44,7 +43,6 @@ def test_a_second_graft_of_a_volume_does_not_move_its_working_directories(lab: L
     expect((found := attempt(read_file, "../settings")) == b"top", f"../settings reads {found!r}")
 
 
-@known_issue("graft-moves-with-its-parent")
 def test_a_graft_cannot_be_moved_by_renaming_its_parent(lab: Lab) -> None:
     lab.up(mounts=1)
     spawn_meta(lab, 1)
@@ -55,16 +53,24 @@ def test_a_graft_cannot_be_moved_by_renaming_its_parent(lab: Lab) -> None:
     expect((found := attempt(read_file, file)) == b"data", f"the volume's file gives {found!r}")
 
 
-@known_issue("unused-volume-stops-backups")
 def test_a_volume_that_was_started_by_mistake_and_never_grafted_does_not_stop_backups(lab: Lab) -> None:
     lab.up(mounts=1)
     stray = spawn_meta(lab, 11)
     time.sleep(3)  # The manager records the volume.
     stray.kill(signal.SIGTERM)
     stray.result()
-    lab.admin("forget", "--volume", 11, check=False)  # A fix may either ignore the volume, or offer this.
+    lab.admin("forget", "--volume", 11, check=False)
     backup = lab.spawn(lab.binary, "backup", lab.directory, "--to", lab.scratch / "backup")
     expect(backup.has_ended(20) and backup.result().status == 0, f"the backup says {backup.output()!r}")
+    spawn_meta(lab, 11)
+    expect(eventually(lambda: 11 in lab.status()["recorded_volumes"]), "a volume that runs is left out")
+
+
+def test_a_volume_that_is_grafted_is_neither_grafted_in_another_nor_forgotten(lab: Lab) -> None:
+    lab.up("--volumes=3", mounts=1)
+    for command, *flags in ["graft", "--at", "/volume-1/again"], ["forget"]:
+        said = lab.admin(command, "--volume", 2, *flags, check=False).stderr
+        expect("grafted at /volume-2" in said, f"{command} says {said!r}")
 
 
 @known_issue("down-volume-blocks-its-parent-directory")

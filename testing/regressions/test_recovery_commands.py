@@ -35,10 +35,12 @@ def replace_drives(lab: Lab, *servers: str) -> None:
 
 
 def test_abandon_spares_the_chains_of_a_server_that_went_down_after_the_listing(lab: Lab) -> None:
-    lab.up(servers=4, mounts=0)
-    replace_drives(lab, *lab.servers()[:3])
+    lab.up(servers=7, mounts=1)
+    write_file(lab.path(0, "file"), b"data")
+    lab.kill(*(lost := lab.members("file")))
+    wait_until(lambda: lab.status()["unavailable"], "some chains have no copy")
     shown = json.loads(lab.admin("abandon", "--json", check=False).stdout)
-    lab.kill(*lab.servers())
+    lab.kill(*sorted(set(lab.servers()) - set(lost))[:3])
     wait_until(lambda: len(lab.status()["unavailable"]) > len(shown["chains"]), "other chains are down too")
     confirmations = [["--accept-data-loss"], ["--accept-data-loss", "--listed", shown.get("code", "")]]
 

@@ -135,7 +135,6 @@ def test_an_append_after_a_backup_costs_a_file_that_was_truncated_before_it_noth
     expect(not damaged and attempt(read_file, path) == b"kept", f"the file is in doubt: {damaged}")
 
 
-@known_issue("status-omits-files-that-a-restore-lost")
 def test_the_status_tells_of_files_that_a_restore_has_lost(lab: Lab) -> None:
     lab.up("--etcd")
     write_file(path := lab.path(0, "file"), os.urandom(MIB))
@@ -146,6 +145,8 @@ def test_the_status_tells_of_files_that_a_restore_has_lost(lab: Lab) -> None:
     assert restore(lab) == ["/file"]
     assert isinstance(attempt(read_file, lab.path(1, "file"), seconds=60), OSError)
     expect(eventually(lambda: lab.admin("status", check=False).status != 0, 5), "the status tells of no loss")
+    lab.path(1, "file").unlink()
+    expect(eventually(lambda: lab.admin("status", check=False).status == 0), "the alert outlives the file")
 
 
 def test_an_append_after_a_backup_costs_a_file_that_was_once_in_a_snapshot_nothing(lab):

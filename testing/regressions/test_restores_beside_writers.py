@@ -102,7 +102,6 @@ def test_a_host_that_thaws_during_a_restore_changes_no_file_unseen(lab: Lab) -> 
     expect_restored_or_listed(there, 0, OLD, restored.stdout.split())
 
 
-@known_issue("restore-loses-a-file-replaced-by-rename")
 def test_a_file_that_was_replaced_by_rename_since_the_backup_keeps_one_of_its_versions(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("checkpoint")

@@ -40,6 +40,11 @@ impl Address {
         Cluster::new(&credentials, &managers)
     }
 
+    /// For a command whose last argument is optional too. If only one was given, it was parsed as the directory.
+    pub fn take_lone_argument(&mut self) -> Option<String> {
+        self.lab.take().map(|word| word.to_string_lossy().into())
+    }
+
     /// The directory that was given, if it is in a FUSE mount and so is no lab's.
     pub fn mounted_directory(&self) -> Option<&Path> {
         const FUSE_SUPER_MAGIC: rustix::fs::FsWord = 0x6573_5546;

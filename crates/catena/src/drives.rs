@@ -89,20 +89,6 @@ pub fn drain(drain: &Drain) -> Result<()> {
     drain.selection.report("drained", format!("{drives} is drained, and safe to remove."))
 }
 
-pub fn forget(selection: &Selection) -> Result<()> {
-    let (cluster, drives) = (selection.address.connect()?, selection.drives());
-    cluster.order(Admin::Forget(drives.clone()))?;
-    let text = if cluster.status().is_ok_and(|status| !status.unproven.is_empty()) {
-        format!(
-            "{drives} is forgotten. A chain that is left with one copy after a power cut serves nothing until you \
-             vouch for that copy: if 'catena status' still lists chains that wait, run 'catena trust'."
-        )
-    } else {
-        format!("{drives} is forgotten, and its chains are being rebuilt.")
-    };
-    selection.report("forgotten", text)
-}
-
 pub fn change(change: &Change) -> Result<()> {
     match change {
         Change::Add { address, server, directory, output } => {

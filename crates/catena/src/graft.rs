@@ -2,13 +2,18 @@
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{Client, Config, ROOT};
-use catena_wire::meta::VolumeId;
+use catena_wire::manager::Status;
+use catena_wire::meta::{Reply, Request, VolumeId};
 
-use crate::cluster::Address;
+use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster, volumes};
 use crate::terminal::Output;
+
+/// A new volume answers only once it has witnesses.
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Graft {
@@ -27,11 +32,13 @@ pub struct Graft {
 
 pub fn run(graft: &Graft) -> Result<()> {
     let Graft { cluster, volume, at, output } = graft;
-    let metas = cluster.connect()?.status()?.metas;
+    let connected = cluster.connect()?;
+    let status = connected.status()?;
     ensure!(
-        metas.iter().any(|meta| meta.volume == u32::from(*volume) && meta.term.is_some()),
+        status.metas.iter().any(|meta| meta.volume == u32::from(*volume) && meta.term.is_some()),
         "no meta server leads volume {volume}: start `catena meta --volume {volume}` first"
     );
+    check_ungrafted(&connected, &status, VolumeId(*volume))?;
     let (credentials, managers) = cluster.resolve()?;
     let client = Client::connect(Config::new(credentials, managers))?;
     let outcome = attach(&client, graft).with_context(|| format!("cannot graft at {}", at.display()));
@@ -41,6 +48,27 @@ pub fn run(graft: &Graft) -> Result<()> {
         &serde_json::json!({ "volume": volume, "at": at.to_string_lossy() }),
         format!("Volume {volume} is at {}.", at.display()),
     )
+}
+
+/// Asks every volume in which `volume` could be grafted.
+pub fn check_ungrafted(cluster: &Cluster, status: &Status, volume: VolumeId) -> Result<()> {
+    for around in volumes(status)?.into_iter().filter(|&it| it < u32::from(volume.0)) {
+        let ask = || -> Result<_> {
+            let leader = cluster.meta(status, around)?;
+            Ok(leader.call_blocking(&Request::Grafts, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??)
+        };
+        let reply = ask()
+            .with_context(|| format!("nothing was changed: cannot ask volume {around} for its grafts"))?;
+        let Reply::Grafts(grafts) = reply else { bail!("the meta server answered {reply:?}") };
+        if let Some((_, path)) = grafts.iter().find(|(grafted, _)| *grafted == volume) {
+            bail!(
+                "nothing was changed: volume {} is grafted at {}",
+                volume.0,
+                VolumeId(around as u16).show_path(path)
+            );
+        }
+    }
+    Ok(())
 }
 
 fn attach(client: &Client, graft: &Graft) -> Result<()> {

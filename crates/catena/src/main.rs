@@ -8,6 +8,7 @@ mod credentials;
 mod demo;
 mod doctor;
 mod drives;
+mod forget;
 mod fsck;
 mod graft;
 mod lab;
@@ -77,7 +78,7 @@ enum Command {
     /// Move every copy off a server or a drive, so that it can be removed
     Drain(drives::Drain),
     /// Declare that a dead server or drive will never return, and rebuild its chains at once
-    Forget(drives::Selection),
+    Forget(forget::Options),
     /// Add a drive to a running storage server, or remove one
     #[command(subcommand)]
     Drive(drives::Change),
@@ -233,7 +234,7 @@ fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
         Command::Doctor(options) => doctor::run(&options, settings),
         Command::Drain(drain) => drives::drain(&drain),
         Command::Drive(change) => drives::change(&change),
-        Command::Forget(selection) => drives::forget(&selection),
+        Command::Forget(options) => forget::run(options),
         Command::Graft(graft) => graft::run(&graft),
         Command::Quota(options) => quota::run(&options),
         Command::Abandon(options) => abandon::run(&options),

@@ -274,6 +274,7 @@ pub fn encode(changes: &[Change]) -> Batch {
             Key::Chain(id) => format!("{CHAINS}{}", id.0),
             Key::LineageId => format!("{RECORDS}founding"),
             Key::Volume(volume) => format!("{RECORDS}volume/{volume}"),
+            Key::ForgottenVolumes => format!("{RECORDS}forgotten-volumes"),
             Key::FormatLevel => FORMAT_LEVEL_KEY.into(),
             Key::Departures(id) => format!("{RECORDS}departures/{:x}", id.0),
             Key::Rollbacks(id) => format!("{RECORDS}rollbacks/{}", id.0),

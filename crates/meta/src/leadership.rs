@@ -338,6 +338,7 @@ impl Handler<Meta> for Leadership {
                 | Request::Backup { .. }
                 | Request::KeepForBackup { .. }
                 | Request::FinishRestore
+                | Request::Grafts
                 | Request::Accept { .. }
                 | Request::AwaitedWitnesses { .. }
                 | Request::Layout(_)

@@ -56,6 +56,10 @@ pub enum Feature {
     NamedWitnesses,
     /// Each value in the stores of the manager and of meta has a checksum. An earlier release cannot read such a value.
     StoreChecksums,
+    /// Meta keeps for backups the chunks of a file that a rename has replaced, and records which files a restore found lost.
+    RestoreRecords,
+    /// The manager stores which volumes an operator has told it to forget.
+    ForgottenVolumes,
     /// Every drive has a list of its lost chunks, even if that is empty, so a missing list is damage.
     LostListsRequired,
     /// The manager stores in which drive incarnation a former holder was a holder. An earlier release would misread that.
@@ -76,7 +80,7 @@ impl Feature {
             Self::OwnedDirtyTails => FormatLevel(4),
             Self::Doubts => FormatLevel(5),
             Self::NamedWitnesses => FormatLevel(5),
-            Self::StoreChecksums => FormatLevel(6),
+            Self::StoreChecksums | Self::RestoreRecords | Self::ForgottenVolumes => FormatLevel(6),
             Self::LostListsRequired | Self::DatedFormerHolders => FormatLevel(6),
             Self::LockedMappings => FormatLevel(6),
         }

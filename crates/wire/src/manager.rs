@@ -349,6 +349,8 @@ pub enum Admin {
     /// Makes clients ask meta before they use a chunk that one of these chains had at this version. A restore sends it for
     /// the chains on which it has found chunks in doubt.
     AnnounceDoubts(Vec<(ChainId, ChainVersion)>),
+    /// Leaves a volume out of the status and of backups, until a meta leader next records its lineage.
+    ForgetVolume(u32),
 }
 
 /// What the operator wants of a chain that has lost writes.

@@ -18,7 +18,7 @@ use crate::cluster::*;
 const TIMEOUT: Duration = Duration::from_secs(30);
 const CONTENTS: &[u8] = b"precious";
 
-/// Three volumes with a file in each. The last is also at `/teams/ours`.
+/// Three volumes with a file in each. The last is at `/teams/ours`.
 struct Site {
     cluster: Cluster,
     owner: Client,
@@ -41,9 +41,7 @@ impl Site {
             owner.write(handle, 0, CONTENTS).and_then(|_| owner.release(handle)).unwrap();
             attributes.inode
         });
-        for volume in [1, 2] {
-            owner.graft(ROOT, format!("volume-{volume}").as_bytes(), VolumeId(volume)).unwrap();
-        }
+        owner.graft(ROOT, b"volume-1", VolumeId(1)).unwrap();
         let teams = owner.mkdir(ROOT, b"teams", CREATOR).unwrap().inode;
         owner.mkdir(teams, b"theirs", CREATOR).unwrap();
         owner.graft(teams, b"ours", VolumeId(2)).unwrap();
@@ -417,11 +415,11 @@ fn meta_enforces_limits_and_shows_only_the_way_to_a_clients_own_volumes() {
         panic!()
     };
     let names = Vec::from_iter(listing.entries.iter().map(|entry| str::from_utf8(&entry.name).unwrap()));
-    assert_eq!(names, ["volume-1", "volume-2", "teams"]);
+    assert_eq!(names, ["volume-1", "teams"]);
     let walk = Operation::LookupWithPrefetch {
         parent: ROOT,
         name: b"teams".into(),
-        expected_cookie: listing.entries[2].cookie,
+        expected_cookie: listing.entries[1].cookie,
         ahead: 9,
         scan_cursor: Some(0),
     };

@@ -31,6 +31,7 @@ impl Planner {
             Admin::AnnounceDoubts(chains) => Ok(self.announce_doubts(chains)),
             Admin::Resolve(chains, resolution) => self.resolve_lost_writes(chains, *resolution),
             Admin::AdvanceEra(era) => Ok(self.advance_era(*era)),
+            Admin::ForgetVolume(volume) => self.forget_volume(*volume),
             Admin::Finalise(level) => self.finalise(*level),
         };
         outcome.unwrap_or_else(Response::Refused)

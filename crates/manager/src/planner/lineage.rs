@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use catena_types::heartbeat::{Heartbeat, Lineage, TargetReport, VolumeLineages};
-use catena_types::{ChainId, ChainVersion, Era, Moment, TargetId, VolumeRevisions};
+use catena_types::{ChainId, ChainVersion, Era, Feature, Moment, TargetId, VolumeRevisions};
 use catena_wire::manager::Response;
 
 use super::record::{ChainRecord, Key, Record};
@@ -25,6 +25,9 @@ const VERSIONS_SKIPPED_BY_A_TERM: u64 = 1024;
 pub(super) struct Lineages {
     pub lineage_id: u64,
     pub volumes: BTreeMap<u32, Lineage>,
+    pub forgotten: BTreeSet<u32>,
+    /// Whether each volume is to be forgotten, by the last order or report about it in this term.
+    forgetting: BTreeMap<u32, bool>,
     /// The latest lineage of each volume that was reported in this term, whether committed or not.
     noted: BTreeMap<u32, Lineage>,
     /// The drives that have reported in this term, and whether each has worked in it.
@@ -81,9 +84,18 @@ impl Planner {
         self.lineages.reported.keys().any(is_member)
     }
 
-    /// The numbers of all volumes that have a recorded lineage.
+    /// The numbers of all volumes that have a recorded lineage, and have not been forgotten.
     pub fn volumes(&self) -> Vec<u32> {
-        self.lineages.volumes.keys().copied().collect()
+        self.lineages.volumes.keys().copied().filter(|it| !self.lineages.forgotten.contains(it)).collect()
+    }
+
+    pub(super) fn forget_volume(&mut self, volume: u32) -> Result<Response, String> {
+        if !self.upgrade.level.allows(Feature::ForgottenVolumes) {
+            return Err("a volume can be forgotten only after `catena upgrade finalise`".into());
+        }
+        self.volume(volume).ok_or_else(|| format!("there is no volume {volume}"))?;
+        self.lineages.forgetting.insert(volume, true);
+        Ok(if self.lineages.forgotten.contains(&volume) { Response::Done } else { Response::NotYet })
     }
 
     /// The era of the chain table, which rises with each restore from a backup.
@@ -143,11 +155,18 @@ impl Planner {
             return Response::Volume(Some(*noted));
         }
         noted.revision = lineage.revision;
+        self.lineages.forgetting.insert(volume, false);
         let is_durable = durable.is_some_and(|durable| durable.revision >= lineage.revision);
         if is_durable { Response::Done } else { Response::NotYet }
     }
 
     pub(super) fn record_volumes(&self, batch: &mut Batch) {
+        let Lineages { forgotten, forgetting, .. } = &self.lineages;
+        let named = forgotten.iter().chain(forgetting.keys()).copied();
+        let wanted = BTreeSet::from_iter(named.filter(|it| forgetting.get(it) != Some(&false)));
+        if wanted != *forgotten {
+            batch.put(Record::ForgottenVolumes(wanted));
+        }
         for (&volume, &noted) in &self.lineages.noted {
             if self.volume(volume) != Some(noted) && !batch.is_full() {
                 batch.put(Record::Volume(volume, noted));

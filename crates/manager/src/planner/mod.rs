@@ -418,6 +418,7 @@ impl Planner {
             Record::Target(record) => self.fleet.apply_target(record),
             Record::LineageId(lineage_id) => self.lineages.lineage_id = lineage_id,
             Record::Volume(volume, lineage) => _ = self.lineages.volumes.insert(volume, lineage),
+            Record::ForgottenVolumes(volumes) => self.lineages.forgotten = volumes,
             Record::FormatLevel(level) => self.upgrade.level = level,
             Record::Departures(target, departures) => _ = self.departures.insert(target, departures),
             Record::Rollbacks(chain, rollbacks) => _ = self.rollbacks.insert(chain, rollbacks),

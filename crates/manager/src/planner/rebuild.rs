@@ -66,7 +66,7 @@ impl TableRebuild {
                     rebuild.backed_up_members.extend(members);
                     holders.extend(chain.members.into_iter().chain(chain.heirs));
                 }
-                Record::Volume(..) => rebuild.volumes.push(record),
+                Record::Volume(..) | Record::ForgottenVolumes(_) => rebuild.volumes.push(record),
                 Record::FormatLevel(level) => rebuild.format_level = level,
                 Record::Rollbacks(chain, rollbacks) => _ = rebuild.rollbacks.insert(chain, rollbacks),
                 // The drive may have gone back in time since the backup.

@@ -28,6 +28,7 @@ pub enum Key {
     FormatLevel,
     Departures(TargetId),
     Rollbacks(ChainId),
+    ForgottenVolumes,
 }
 
 /// One entry in the manager's store. This is a stored format: a new layout must be a new variant, added at
@@ -47,6 +48,8 @@ pub enum Record {
     Departures(TargetId, Departures),
     /// Needs `Feature::Doubts`.
     Rollbacks(ChainId, Rollbacks),
+    /// Their lineages stay on record. Needs `Feature::ForgottenVolumes`.
+    ForgottenVolumes(BTreeSet<u32>),
 }
 
 impl Record {
@@ -64,6 +67,7 @@ impl Record {
             Self::FormatLevel(_) => Key::FormatLevel,
             Self::Departures(target, _) => Key::Departures(*target),
             Self::Rollbacks(chain, _) => Key::Rollbacks(*chain),
+            Self::ForgottenVolumes(_) => Key::ForgottenVolumes,
         }
     }
 }
@@ -85,7 +89,11 @@ pub fn first_misfit(records: &[Record]) -> Option<Key> {
             }
             Record::Departures(target, _) => keys.contains(&Key::Target(*target)),
             Record::Rollbacks(chain, _) => keys.contains(&Key::Chain(*chain)),
-            Record::Server(_) | Record::LineageId(_) | Record::Volume(..) | Record::FormatLevel(_) => true,
+            Record::Server(_)
+            | Record::LineageId(_)
+            | Record::Volume(..)
+            | Record::FormatLevel(_)
+            | Record::ForgottenVolumes(_) => true,
         };
         !(fits && keys.insert(record.key()))
     });

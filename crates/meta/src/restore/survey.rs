@@ -13,7 +13,7 @@ use catena_wire::storage::ChunkCopy;
 use super::damage::{BackupTime, Damage, open_doubt};
 use crate::check::Expected;
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER};
-use crate::tree::Tree;
+use crate::tree::{LostChunk, Tree};
 use crate::worker::in_parallel;
 
 const THREADS: usize = 32;
@@ -50,7 +50,8 @@ pub async fn record_damage(
         .search_all()
         .context("the volume's old store is refused from now on, so repeat the restore")?;
 
-    let mut damaged = BTreeSet::from_iter(survey.expected.unseen().into_iter().map(|(_, chunk)| chunk));
+    let missing = survey.expected.unseen();
+    let mut damaged = BTreeSet::from_iter(missing.iter().map(|&(_, chunk)| chunk));
     damaged.extend(changed.iter().map(|it| it.chunk));
     damaged.extend(in_doubt);
     damaged.extend(tree.chunks_with_lost_bytes().into_iter().map(|(_, chunk)| chunk));
@@ -64,6 +65,9 @@ pub async fn record_damage(
         }
     }
     Damage::record_all(changed, tree);
+    let row = |is_partial| move |(chain, chunk)| (chunk, LostChunk { chain, is_partial });
+    let cut = tree.chunks_with_lost_bytes().into_iter().map(row(true));
+    tree.record_lost_chunks(&cut.chain(missing.into_iter().map(row(false))).collect());
     Ok(paths)
 }
 

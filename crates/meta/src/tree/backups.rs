@@ -4,12 +4,15 @@
 //! restore cannot tell the copy from a chunk that was written after a truncation. So the old chunk is kept, or one
 //! appended byte would cost a restore the whole chunk. The sweep deletes it once the recent backups are all newer than
 //! the copy, or the file no longer has a chunk there.
+//!
+//! A file that a rename replaces is *displaced*. A backup knows nothing of its successor, so all its chunks count as replaced,
+//! for as long as the name exists.
 
 use std::ops::Range;
 
 use catena_types::{ChunkId, InodeId};
 
-use super::{Backups, Change, Replaced, Totals, Tree, set_counted};
+use super::{Backups, Change, Displaced, Replaced, Totals, Tree, set_counted};
 
 /// Chunks are kept for this many of the latest complete backups.
 const PROTECTED_BACKUPS: u64 = 2;
@@ -50,8 +53,10 @@ impl Tree {
     }
 
     pub fn is_kept_for_backups(&self, ChunkId { inode, generation, index }: ChunkId) -> bool {
+        let has_successor = |it: &Displaced| self.find(it.directory, &it.name).is_some();
         self.replaced_in(inode, generation, index..index.saturating_add(1)).next().is_some()
-            && self.files_using(inode).any(|(_, layout)| layout.place(index).is_some())
+            && (self.files_using(inode).any(|(_, layout)| layout.place(index).is_some())
+                || self.displaced.get(&inode).is_some_and(has_successor))
     }
 
     /// The changes that record these chunks as replaced now, if a backup may name them.
@@ -82,6 +87,15 @@ impl Tree {
         for _ in self.replaced.extract_if(.., |_, row| row.after_backups < oldest) {
             self.totals -= Totals::of_replaced();
         }
+        for (_, row) in self.displaced.extract_if(.., |_, row| row.after_backups < oldest) {
+            self.totals -= Totals::of_displaced(&row.name);
+        }
+    }
+
+    pub(super) fn set_displaced(&mut self, origin: InodeId, displaced: Option<Displaced>) {
+        set_counted(&mut self.displaced, origin, displaced, &mut self.totals, |_, it| {
+            Totals::of_displaced(&it.name)
+        });
     }
 
     pub(super) fn set_replaced(&mut self, first: ChunkId, replaced: Option<Replaced>) {

@@ -9,6 +9,7 @@ mod doubts;
 mod frozen;
 mod inodes;
 mod leftovers;
+mod lost_chunks;
 mod members;
 mod names;
 mod paths;
@@ -98,6 +99,10 @@ pub struct Tree {
     pub backups: Backups,
     /// By their first chunk. No two rows overlap.
     pub replaced: BTreeMap<ChunkId, Replaced>,
+    /// By the inode that created the chunks.
+    pub displaced: BTreeMap<InodeId, Displaced>,
+    /// The first of each run of chunks that a restore found lost, for as long as a file has it.
+    pub lost_chunks: BTreeMap<ChunkId, LostChunk>,
     /// The revision from which on the end of each write epoch has been recorded.
     pub writes_recorded_from: Option<u64>,
     /// By the inode that created the chunks. Few inodes have one.
@@ -224,6 +229,8 @@ impl Tree {
             Change::Doubts { chain, doubts } => self.doubts.set(chain, doubts),
             Change::Backups(backups) => self.set_backups(backups),
             Change::Replaced { first, replaced } => self.set_replaced(first, replaced),
+            Change::Displaced { origin, displaced } => self.set_displaced(origin, displaced),
+            Change::LostChunk { chunk, lost } => self.set_lost_chunk(chunk, lost),
             Change::Origins { inode, origins } => self.set_origins(inode, origins),
             Change::Retained { origin, retained } => self.set_retained(origin, retained),
             Change::FrozenBelow { inode, below } => {

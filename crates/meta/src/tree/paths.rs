@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use catena_types::{CHUNK_BYTES, ChainId, ChunkId, InodeId, Layout, Origins};
-use catena_wire::meta::Name;
+use catena_wire::meta::{Name, Reply, VolumeId};
 
 use super::views::View;
 use super::{Link, Tree, Version};
@@ -82,6 +82,14 @@ impl Tree {
     pub fn paths_naming(&self, chunks: &BTreeSet<ChunkId>) -> impl Iterator<Item = (Name, Contents<'_>)> {
         let is_wanted = |file: &Contents| file.creators_of(chunks).next().is_some();
         self.entry_positions(Default::default()).flat_map(move |position| self.paths_at(position, is_wanted))
+    }
+
+    /// Answers `Request::Grafts`.
+    pub fn list_grafts(&self) -> Reply {
+        let links = self.grafts.iter().map(|position| (position.0, &self.entries[position]));
+        Reply::Grafts(
+            links.map(|(parent, link)| (VolumeId::of(link.inode), self.path(parent, &link.name))).collect(),
+        )
     }
 
     /// The paths under which an entry leads to a wanted file: live, and then in snapshots from the newest on.

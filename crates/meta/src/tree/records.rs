@@ -289,6 +289,26 @@ pub struct Replaced {
     pub after_backups: u64,
 }
 
+/// The name that a file lost to another by a rename. Its chunks are kept for backups while that name exists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Displaced {
+    /// The directory that has the name.
+    pub directory: InodeId,
+    /// The name in that directory.
+    pub name: Name,
+    /// How many backups had been completed by then.
+    pub after_backups: u64,
+}
+
+/// One of a file's chunks that a restore found deleted or cut short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostChunk {
+    /// The chain that had it.
+    pub chain: ChainId,
+    /// Only its end is lost, which the file's record says too.
+    pub is_partial: bool,
+}
+
 /// One entry of the log. It sets part of the tree to a value or removes it, whatever was there before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -374,6 +394,10 @@ pub enum Change {
     Doubts { chain: ChainId, doubts: ChainDoubts },
     /// Needs `Feature::LockedMappings`.
     LockedMapping { inode: InodeId, state: Option<MappingState> },
+    /// Why the replaced chunks that `origin` created outlive their file. Needs `Feature::RestoreRecords`.
+    Displaced { origin: InodeId, displaced: Option<Displaced> },
+    /// Needs `Feature::RestoreRecords`.
+    LostChunk { chunk: ChunkId, lost: Option<LostChunk> },
 }
 
 /// The space that `fallocate` has set aside for a file.

@@ -32,6 +32,8 @@ enum Stage {
     Snapshots(Box<SnapshotCursors>),
     Replaced(Cursor<ChunkId>),
     WriteHistories(Cursor<InodeId>),
+    Displaced(Cursor<InodeId>),
+    LostChunks(Cursor<ChunkId>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -82,18 +84,26 @@ impl Rewrite {
             }),
             Stage::Replaced(cursor) => match cursor.advance(&tree.replaced) {
                 Some((first, &row)) => vec![Change::Replaced { first, replaced: Some(row) }],
-                None => {
-                    self.stage = Stage::WriteHistories(Cursor::Start);
-                    self.step(tree)
-                }
+                None => self.begin(Stage::WriteHistories(Cursor::Start), tree),
             },
-            Stage::WriteHistories(cursor) => {
-                let row = cursor.advance(&tree.write_histories);
-                Vec::from_iter(
-                    row.map(|(inode, row)| Change::WriteHistory { inode, history: Some(row.clone()) }),
-                )
+            Stage::WriteHistories(cursor) => match cursor.advance(&tree.write_histories) {
+                Some((inode, row)) => vec![Change::WriteHistory { inode, history: Some(row.clone()) }],
+                None => self.begin(Stage::Displaced(Cursor::Start), tree),
+            },
+            Stage::Displaced(cursor) => match cursor.advance(&tree.displaced) {
+                Some((origin, row)) => vec![Change::Displaced { origin, displaced: Some(row.clone()) }],
+                None => self.begin(Stage::LostChunks(Cursor::Start), tree),
+            },
+            Stage::LostChunks(cursor) => {
+                let row = cursor.advance(&tree.lost_chunks);
+                Vec::from_iter(row.map(|(chunk, &lost)| Change::LostChunk { chunk, lost: Some(lost) }))
             }
         }
+    }
+
+    fn begin(&mut self, stage: Stage, tree: &Tree) -> Vec<Change> {
+        self.stage = stage;
+        self.step(tree)
     }
 
     fn step_in_large_tables(&mut self, tree: &Tree) -> Vec<Change> {

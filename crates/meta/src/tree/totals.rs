@@ -22,6 +22,7 @@ const FROZEN_BOUND_BYTES: u64 = 16;
 const ORIGIN_BYTES: u64 = 24;
 const RETAINED_BYTES: u64 = 24;
 const REPLACED_BYTES: u64 = 24;
+const LOST_CHUNK_BYTES: u64 = 28;
 const PREALLOCATION_BYTES: u64 = 24;
 const MILESTONE_BYTES: u64 = 24;
 /// What a version takes besides the inode or the entry that it preserves.
@@ -86,6 +87,14 @@ impl Totals {
 
     pub(super) fn of_replaced() -> Self {
         Self::of_row(REPLACED_BYTES, 0)
+    }
+
+    pub(super) fn of_displaced(name: &[u8]) -> Self {
+        Self::of_row(REPLACED_BYTES, name.len())
+    }
+
+    pub(super) fn of_lost_chunk() -> Self {
+        Self::of_row(LOST_CHUNK_BYTES, 0)
     }
 
     pub(super) fn of_preallocation(preallocation: &Preallocation) -> Self {

@@ -11,7 +11,7 @@ use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, ClientId, Era, Feature, InodeId, Layout, Moment, Place};
 
 use super::Volume;
-use crate::tree::{Change, Garbage, Taint, Tree};
+use crate::tree::{Change, Displaced, Garbage, Taint, Tree};
 
 /// How long an unlinked inode outlives its last hold, so that an `open` that raced its removal finds it.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
@@ -60,6 +60,8 @@ pub struct Cleanup {
     next_to_trim: Option<InodeId>,
     /// The files whose read leases it is recalling.
     about_to_trim: BTreeSet<InodeId>,
+    /// Where the review of [`Tree::lost_chunks`] goes on.
+    next_lost_chunk: ChunkId,
 }
 
 impl Cleanup {
@@ -75,6 +77,7 @@ impl Cleanup {
             max_listed: u64::MAX,
             next_to_trim: None,
             about_to_trim: BTreeSet::new(),
+            next_lost_chunk: ChunkId::default(),
         }
     }
 
@@ -214,12 +217,37 @@ impl Volume {
 
     /// For chunks that the live file is about to replace with others.
     pub(super) fn discard_replaced(&mut self, inode: InodeId, chunks: Layout) {
+        self.record_replaced(inode, &chunks);
+        self.discard(inode, chunks);
+    }
+
+    /// For a file that is about to lose this name to another.
+    pub(super) fn keep_displaced(&mut self, inode: InodeId, (directory, name): (InodeId, &[u8])) {
+        if self.tree.format_level.allows(Feature::RestoreRecords) {
+            for origin in self.record_replaced(inode, &self.tree.inodes[&inode].layout.clone()) {
+                let displaced =
+                    Displaced { directory, name: name.into(), after_backups: self.tree.backups.completed };
+                self.change(Change::Displaced { origin, displaced: Some(displaced) });
+            }
+        }
+    }
+
+    /// Returns the inodes that created those of the chunks which a backup may name.
+    fn record_replaced(&mut self, inode: InodeId, chunks: &Layout) -> BTreeSet<InodeId> {
+        let mut origins = BTreeSet::new();
         for run in chunks.runs() {
             let origin = self.tree.origins(inode).inode(inode, run.generation);
-            let changes = self.tree.replacement(origin, run.generation, run.indexes.clone());
-            changes.into_iter().for_each(|change| self.change(change));
+            for change in self.tree.replacement(origin, run.generation, run.indexes.clone()) {
+                origins.insert(origin);
+                self.change(change);
+            }
         }
-        self.discard(inode, chunks);
+        origins
+    }
+
+    pub(super) fn tick_lost_chunks(&mut self) {
+        let changes = self.tree.review_lost_chunks(&mut self.cleanup.next_lost_chunk);
+        changes.into_iter().for_each(|change| self.change(change));
     }
 
     /// For chunks that `inode` created, and that no layout names or ever will. Those that a backup may name are left to

@@ -318,6 +318,7 @@ impl Volume {
             }
             Request::Poll(poll) => self.poll(ticket, poll),
             Request::Call(call) => self.call(ticket, call),
+            Request::Grafts => self.reply_when_durable(ticket, Ok(self.tree.list_grafts())),
             Request::Usage => self.reply(ticket, Ok(Reply::Usage(self.usage()))),
             Request::FilesOnChains { chains, after } => {
                 self.reply_when_durable(ticket, Ok(self.tree.files_on_chains(chains, after)))
@@ -386,6 +387,7 @@ impl Volume {
         self.tick_quota();
         self.tick_room();
         self.tick_trims();
+        self.tick_lost_chunks();
         self.tick_doubts();
         // Whatever waits for time to pass is simply attempted again.
         self.waiters.wake_all();

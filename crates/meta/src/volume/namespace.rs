@@ -293,6 +293,7 @@ impl Volume {
         if volume <= self.settings.volume {
             return Err(Error::Invalid.into());
         }
+        self.tree.check_ungrafted(volume)?;
         self.tree.check_unscheduled(parent)?;
         self.recall_for(&[parent], &[])?;
         self.set_entry((parent, name), Some((volume.root(), Kind::Directory)));
@@ -378,9 +379,9 @@ impl Volume {
             }
             _ => {}
         }
-        self.tree.check_move_spares_schedules(moved.0, to.0)?;
+        self.tree.check_moves_no_graft(moved.0)?;
         if let Some((other, _)) = other.filter(|_| how == RenameMode::Exchange) {
-            self.tree.check_move_spares_schedules(other, from.0)?;
+            self.tree.check_moves_no_graft(other)?;
         }
         let changes_parent = from.0 != to.0;
         self.tree.check_may_take(by, by.approved[0], from.0, moved.0, changes_parent)?;
@@ -412,7 +413,10 @@ impl Volume {
         self.moved_to(moved.0, to);
         match other {
             Some((other, _)) if how == RenameMode::Exchange => self.moved_to(other, from),
-            Some((other, _)) => self.drop_link(other),
+            Some((other, _)) => {
+                self.keep_displaced(other, to);
+                self.drop_link(other);
+            }
             None => {}
         }
         Ok(())

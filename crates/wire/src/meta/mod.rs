@@ -209,6 +209,8 @@ pub enum Request {
         /// The server then goes on without them.
         dismiss: bool,
     },
+    /// Asks which volumes are grafted in this one. Admins only. Answered by `Grafts`.
+    Grafts,
 }
 
 /// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy
@@ -1099,6 +1101,8 @@ pub enum Reply {
     Verdict(Verdict),
     /// Answers [`Request::AwaitedWitnesses`], with the drives' names.
     Witnesses(Vec<String>),
+    /// Answers [`Request::Grafts`], with each graft's path from this volume's root.
+    Grafts(Vec<(VolumeId, Name)>),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

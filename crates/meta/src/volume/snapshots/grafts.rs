@@ -1,8 +1,10 @@
-//! Keeps grafts and schedules apart. A snapshot cannot cross volumes, so a graft below a directory would make every run
+//! Keeps each graft in one place, and apart from schedules.
+//!
+//! A snapshot cannot cross volumes, so a graft below a directory would make every run
 //! of its schedule fail. Whichever of the two comes second is refused.
 
 use catena_types::InodeId;
-use catena_wire::meta::Error;
+use catena_wire::meta::{Error, VolumeId};
 
 use crate::tree::Tree;
 
@@ -13,14 +15,14 @@ impl Tree {
     }
 
     /// For a rename. The error is not `EXDEV`, after which `mv` would copy the other volume's files and delete them.
-    pub(in crate::volume) fn check_move_spares_schedules(
-        &self,
-        moved: InodeId,
-        to: InodeId,
-    ) -> Result<(), Error> {
-        let ends_one =
-            self.has_graft_below(moved) && self.scheduled_around(to).any(|it| !self.is_within(moved, it));
-        if ends_one { Err(Error::VolumeRoot) } else { Ok(()) }
+    pub(in crate::volume) fn check_moves_no_graft(&self, moved: InodeId) -> Result<(), Error> {
+        if self.has_graft_below(moved) { Err(Error::VolumeRoot) } else { Ok(()) }
+    }
+
+    /// A kernel gives a directory one parent, and would move it to whichever graft was looked up last.
+    pub(in crate::volume) fn check_ungrafted(&self, volume: VolumeId) -> Result<(), Error> {
+        let is_grafted = self.grafts.iter().any(|graft| self.entries[graft].inode == volume.root());
+        if is_grafted { Err(Error::VolumeRoot) } else { Ok(()) }
     }
 
     pub(super) fn has_graft_below(&self, directory: InodeId) -> bool {

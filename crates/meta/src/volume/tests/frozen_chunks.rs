@@ -162,6 +162,43 @@ fn a_replaced_chunk_is_kept_for_the_last_two_backups_and_only_while_the_file_has
 }
 
 #[test]
+fn a_file_that_a_rename_replaced_is_kept_for_the_last_two_backups_and_only_while_its_name_exists() {
+    for is_removed in [false, true] {
+        let mut rig = Rig::new();
+        rig.volume.raise_format_level(FormatLevel::NEWEST);
+        let back_up = |rig: &mut Rig| {
+            for is_complete in [false, true] {
+                rig.ask(Request::KeepForBackup { is_complete }).unwrap();
+            }
+        };
+        let save = |rig: &mut Rig| {
+            let inode = rig.make_written("draft", 10);
+            rig.call(A, rename((ROOT, "draft"), (ROOT, "file"))).unwrap();
+            rig.volume.tree.inodes[&inode].layout.place(0).unwrap().chunk(inode, 0)
+        };
+        let backed_up = save(&mut rig);
+        back_up(&mut rig);
+        let [later, _] = [(); 2].map(|()| save(&mut rig));
+        rig.volume.change(Change::Inode { inode: backed_up.inode, record: None });
+        for number in 0..2 {
+            // Enough changes for the log to be rewritten.
+            (0..50).for_each(|name| _ = rig.make(ROOT, &format!("{number}-{name}"), Kind::File));
+            assert_eq!(rig.store.load().tree(), &rig.volume.tree);
+            back_up(&mut rig);
+            assert!(
+                rig.volume.tree.is_kept_for_backups(backed_up) && !rig.volume.tree.is_kept_for_backups(later)
+            );
+        }
+        if is_removed {
+            remove(&mut rig, "file")
+        } else {
+            back_up(&mut rig)
+        }
+        assert!(!rig.volume.tree.is_kept_for_backups(backed_up));
+    }
+}
+
+#[test]
 fn a_replaced_chunk_is_kept_for_a_backup_from_before_the_upgrade_was_finalised() {
     let mut rig = Rig::new();
     rig.volume.raise_format_level(FormatLevel(3));

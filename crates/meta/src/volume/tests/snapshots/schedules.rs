@@ -120,5 +120,6 @@ fn no_graft_gets_below_a_schedule() {
     *mode = RenameMode::Exchange;
     assert_eq!(rig.call(A, exchange), Err(Error::VolumeRoot));
     rig.call(A, schedule(scheduled, 0, Requester::ROOT)).unwrap();
-    rig.call(A, rename(outside, inside)).unwrap();
+    assert_eq!(rig.call(A, rename(outside, inside)), Err(Error::VolumeRoot));
+    rig.call(A, Operation::Graft { parent: inner, name: "graft".into(), volume: VolumeId(2) }).unwrap();
 }
