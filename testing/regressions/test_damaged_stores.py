@@ -2,9 +2,10 @@
 
 import os
 import shutil
+import signal
 import time
 
-from harness import Lab, attempt, expect, known_issue, read_file, summary, wait_until, write_file
+from harness import Lab, attempt, expect, read_file, summary, wait_until, write_file
 
 MANAGERS, METAS = ["manager-0", "manager-1"], ["meta-0", "meta-1"]
 
@@ -40,8 +41,16 @@ def test_a_volume_restarts_although_one_witness_has_a_damaged_record(lab: Lab) -
     expect(found == b"data", f"the file reads {summary(found)}")
 
 
-# The crash must cost etcd the record that its last entry was committed.
-@known_issue("etcd-recovered-from-a-crashed-member-is-refused", sometimes=True)
+def rebuild_from_its_database(lab: Lab, member: str) -> None:
+    """The guide's third step."""
+    name, url, data = (lab.flag(member, it) for it in ["--name", "--initial-advertise-peer-urls", "--data-dir"])
+    lab.signal(signal.SIGTERM, member)
+    wait_until(lambda: not lab.is_running(member), "the member has stopped")
+    os.rename(data, old := lab.scratch / "old")
+    alone = ["--name", name, "--initial-cluster", f"{name}={url}", "--initial-advertise-peer-urls", url]
+    lab.run("etcdctl", "snapshot", "restore", old / "member/snap/db", "--skip-hash-check", "--data-dir", data, *alone)
+
+
 def test_etcd_is_recovered_to_three_members_from_a_current_one_that_crashed(lab: Lab) -> None:
     (wrapper := lab.scratch / "bin/etcd").parent.mkdir()
     (flags := lab.scratch / "flags").touch()
@@ -55,7 +64,10 @@ def test_etcd_is_recovered_to_three_members_from_a_current_one_that_crashed(lab:
     time.sleep(2)  # etcd applies its last entry.
     lab.kill("etcd-0")
     lab.each("wipe", "etcd-1", "etcd-2")
-    for number, flag in enumerate(["--force-new-cluster", f"--initial-cluster={first_two}", ""]):
+    flags.write_text("--force-new-cluster")
+    lab.do("start", "etcd-0")
+    rebuild_from_its_database(lab, "etcd-0")
+    for number, flag in enumerate(["", f"--initial-cluster={first_two}", ""]):
         flags.write_text(flag)
         lab.do("start", f"etcd-{number}")
     for node in MANAGERS + METAS:

@@ -108,7 +108,7 @@ fn volume(subject: &Subject, from: Option<&Path>, store: &Location, replace: boo
         image.restore(VolumeId(number), &Store::open(store, None)?, &chunks, replace).await
     })?;
     step.end();
-    let damaged = Vec::from_iter(damaged.iter().map(|path| VolumeId(number).show_path(path)));
+    let damaged = Vec::from_iter(damaged.iter().map(|path| VolumeId(number).list_path(path)));
     if subject.output.json {
         return say(serde_json::to_string_pretty(&json!({ "files": files, "damaged": damaged }))?);
     }

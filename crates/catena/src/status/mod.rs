@@ -175,7 +175,7 @@ fn search(
             let request = Request::FilesOnChains { chains: chains.into(), after };
             let reply = leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??;
             let Reply::FilesOnChains { paths, next } = reply else { bail!("the meta answered {reply:?}") };
-            paths.iter().try_for_each(|path| found(VolumeId(volume as u16).show_path(path)))?;
+            paths.iter().try_for_each(|path| found(VolumeId(volume as u16).list_path(path)))?;
             page = next.map(Some);
         }
     }

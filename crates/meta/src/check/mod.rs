@@ -319,12 +319,12 @@ impl Results {
     fn add_paths(&mut self, volume: VolumeId, state: &VolumeState) {
         let paths = state.paths(&self.inodes_of(volume));
         for finding in self.findings.values_mut().filter(|finding| VolumeId::of(finding.inode) == volume) {
-            finding.path = paths.get(&finding.inode).map(|path| volume.show_path(path));
+            finding.path = paths.get(&finding.inode).map(|path| volume.list_path(path));
         }
         for (&flaw, chunks) in &self.damaged {
             for (creator, paths) in state.paths_of_chunks(chunks) {
                 let Some(finding) = self.findings.get_mut(&(flaw, creator)) else { continue };
-                let mut paths = paths.iter().map(|path| volume.show_path(path));
+                let mut paths = paths.iter().map(|path| volume.list_path(path));
                 (finding.path, finding.other_paths) = (paths.next(), paths.collect());
             }
         }

@@ -41,22 +41,27 @@ impl VolumeId {
         self.inode(1)
     }
 
-    /// A path from the volume's root, as operators are shown it. It takes one line, and is no other file's: a backslash,
-    /// a control character and a byte that is not UTF-8 are spelled as `\xNN`.
+    /// A path from the volume's root, as operators are shown it.
     pub fn show_path(self, path: &[u8]) -> String {
-        let mut shown = if self.0 == 0 { String::new() } else { format!("volume {}: ", self.0) };
-        let spell = |byte: u8| format!("\\x{byte:02x}");
+        let prefix = if self.0 == 0 { String::new() } else { format!("volume {}: ", self.0) };
+        prefix + &String::from_utf8_lossy(path)
+    }
+
+    /// As [`Self::show_path`], for a list of files to act on. It takes one line and is no other file's, because a backslash, a
+    /// control character and a byte that is not UTF-8 are escaped.
+    pub fn list_path(self, path: &[u8]) -> String {
+        let mut escaped = String::new();
         for part in path.utf8_chunks() {
             for letter in part.valid().chars() {
                 if letter.is_control() || matches!(letter, '\\' | '\u{2028}' | '\u{2029}') {
-                    shown.extend(letter.to_string().bytes().map(spell));
+                    escaped.extend(letter.escape_default());
                 } else {
-                    shown.push(letter);
+                    escaped.push(letter);
                 }
             }
-            shown.extend(part.invalid().iter().copied().map(spell));
+            escaped.extend(part.invalid().escape_ascii().map(char::from));
         }
-        shown
+        self.show_path(escaped.as_bytes())
     }
 }
 

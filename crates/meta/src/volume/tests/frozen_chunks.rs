@@ -2,7 +2,9 @@
 
 use catena_types::{ChunkId, FormatLevel, Place};
 
+use super::snapshots::rename;
 use super::*;
+use crate::tree::Change;
 use crate::volume::Work;
 use crate::volume::garbage::ORPHAN_GRACE;
 use crate::volume::sessions::LEASE_EXPIRES_AFTER;
