@@ -8,7 +8,7 @@
 
 **Cause.** `catena/src/backup/restore.rs` and `catena/src/status/mod.rs` print names unescaped, after a lossy conversion.
 
-**Fix.** Every list spells paths with `VolumeId::list_path`, which escapes a control character, a backslash or an invalid byte. So `restore volume` also names the volume, as the other lists did. Without that, its path could be an intact file's in volume 0.
+**Fix.** Every list spells paths with `VolumeId::list_path`, which escapes a control character, a backslash or an invalid byte.
 
 **Cost.** A script that reads the lists must undo those escapes, in JSON too.
 

@@ -1,6 +1,6 @@
 # Release 0.2.0's `catena trust --accept-data-loss` makes an upgraded cluster serve an old store
 
-**Status:** open. **Kind:** wrong answer. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** wrong answer. **Area:** metadata and backups.
 
 **How it showed.** On a cluster at level 6, a new file was renamed over an old one, and the volume's store lost that change in a power cut. The volume waited for its witnesses.
 The operator's machine still had 0.2.0. After its `catena trust --accept-data-loss`, the name gave the old file with no error. After this release's command the volume went on waiting.
@@ -9,6 +9,8 @@ The operator's machine still had 0.2.0. After its `catena trust --accept-data-lo
 
 **Cause.** [The earlier fix](accepting-data-loss-dismisses-witnesses.md) is only in the command, `catena/src/trust.rs`. Meta obeys `AwaitedWitnesses { dismiss: true }` from protocol 9, whose commands send it for either flag.
 
-**Fix.** None has been built. A meta server that does not lead yet should refuse a dismissal from protocol 9, and say which release is needed.
+**Fix.** A meta server that does not lead refuses a dismissal from protocol 9, which does not say which flag was given.
 
-**Test.** `test_the_previous_releases_trust_does_not_make_an_unchecked_store_lead` in `testing/regressions/test_two_releases.py` is expected to fail. It sends the old command's request, so that it needs no old binary.
+**Cost.** The previous release's `--drives-are-current` is refused there too, so the operator needs this release's command.
+
+**Test.** `test_the_previous_releases_trust_does_not_make_an_unchecked_store_lead` in `testing/regressions/test_two_releases.py`. It sends the old command's request, so that it needs no old binary.

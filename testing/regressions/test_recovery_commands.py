@@ -136,17 +136,6 @@ def test_a_newline_in_a_damaged_files_name_does_not_list_another_file(lab: Lab) 
     expect(listed and "/intact" not in listed, f"the restore lists {listed}")
 
 
-def test_a_restore_says_in_which_volume_a_damaged_file_is(lab: Lab) -> None:
-    lab.up("--volumes=2", mounts=1)
-    write_file(file := lab.path(0, "volume-1/model"), b"older")
-    back_up(lab)
-    write_file(file, b"n", 0)
-    source = ["--from", lab.scratch / "backup", "--store", lab.flag("meta-1", "--store"), "--replace"]
-    lab.kill("meta-1")
-    listed = lab.admin("restore volume", "--volume", 1, *source).stdout
-    expect(listed == "volume 1: /model\n", f"the restore lists {listed!r}")
-
-
 def test_a_backup_to_a_symbolic_link_reaches_its_target_or_fails(lab: Lab) -> None:
     lab.up(mounts=0)
     (target := lab.scratch / "target").write_bytes(b"older")

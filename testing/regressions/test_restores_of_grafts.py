@@ -2,10 +2,9 @@
 
 import os
 
-from harness import MIB, Lab, expect, known_issue, write_file
+from harness import MIB, Lab, expect, write_file
 
 
-@known_issue("restore-lists-paths-without-their-volume")
 def test_a_restore_does_not_list_another_volumes_intact_file(lab: Lab) -> None:
     lab.up("--volumes=2", mounts=1)
     for name in "checkpoint", "volume-1/checkpoint":

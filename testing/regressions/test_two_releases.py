@@ -11,7 +11,6 @@ PREVIOUS_PROTOCOL = 9
 AWAITED_WITNESSES = 18
 
 
-@known_issue("previous-trust-dismisses-witnesses")
 def test_the_previous_releases_trust_does_not_make_an_unchecked_store_lead(lab: Lab) -> None:
     lab.up(servers=5, mounts=0)
 

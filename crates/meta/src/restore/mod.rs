@@ -21,8 +21,8 @@ use catena_chunk_client::ChunkClient;
 use catena_store::{Batch, Leader, Store};
 use catena_types::heartbeat::Lineage;
 use catena_types::{Epoch, Era, Feature, FormatLevel};
-use catena_wire::meta::{BackupPage, Kind, Name, Serial, Unsynced, VolumeId};
 use catena_wire::manager::{ANNOUNCE_INTERVAL, Admin, Request, Response};
+use catena_wire::meta::{BackupPage, Kind, Name, Serial, Unsynced, VolumeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::damage::BackupTime;
