@@ -7,14 +7,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [`abandon` erases chains that its listing had not shown](abandon-erases-chains-that-it-did-not-list.md) | lost data |
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
-| [An old meta leader deleted the chunks of restored files](old-leader-deleted-restored-files.md) | lost data |
-| [After a restore, a file that was replaced by rename has lost both its versions](restore-loses-a-file-replaced-by-rename.md) | lost data |
-| [A restore replaced a running volume if the manager restarted](restore-replaced-a-running-volume.md) | lost data |
-| [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
 | [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
 | [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
@@ -23,16 +18,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
-| [The lists of damaged files can name intact ones](lists-of-damaged-files-name-intact-ones.md) | wrong answer |
 | [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
-| [Release 0.2.0's `catena trust --accept-data-loss` makes an upgraded cluster serve an old store](previous-trust-dismisses-witnesses.md) | wrong answer |
-| [`catena restore volume` lists a grafted volume's damaged files under other files' paths](restore-lists-paths-without-their-volume.md) | wrong answer |
 | [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
 | [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
-| [A flipped bit on one member of etcd changes metadata silently](stored-metadata-has-no-checksum.md) | wrong answer |
-| [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
-| [A write lands after a restore has surveyed the chunks](write-lands-after-a-restores-survey.md) | wrong answer |
 | [One client can claim every volume's room](client-can-claim-all-the-room.md) | security |
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
@@ -40,35 +29,26 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Root with fewer capabilities than the supervisor can run `catena remount`](remount-needs-only-one-capability.md) | security |
 | [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
-| [One witness with a damaged record stops a volume](damaged-witness-stops-a-volume.md) | hang or crash |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks the directory that it is grafted in](down-volume-blocks-its-parent-directory.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
-| [A large failure can abort every manager in turn](large-batch-aborts-each-manager.md) | hang or crash |
-| [After a restore, a manager on the old etcd is not refused](manager-on-the-old-store-leads-for-ever.md) | hang or crash |
 | [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
 | [`mmap` on a mount deadlocks with the same process's Python client](mmap-deadlocks-with-the-package.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
-| [A backup replaces the symbolic link or FIFO that it is sent to](backup-replaces-a-link.md) | broken promise |
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
 | [Creating a file gives `ENOSPC` although small writes would fit](create-is-refused-after-space-was-freed.md) | broken promise |
 | [A dead host keeps the space of a file that it had closed](dead-host-keeps-a-closed-files-space.md) | broken promise |
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A dead host's slices keep their room](dead-hosts-slices-keep-their-room.md) | broken promise |
-| [`catena doctor` passes revoked credentials](doctor-passes-revoked-credentials.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
-| [A drain counts dead drives as failure domains](drain-counts-dead-drives.md) | broken promise |
 | [A corrupt staged write is dropped with no alert](dropped-orphan-raises-no-alert.md) | broken promise |
 | [A snapshot from before a loss is in doubt](early-snapshot-is-needlessly-in-doubt.md) | broken promise |
-| [etcd is refused after its recovery from a current member that had crashed](etcd-recovered-from-a-crashed-member-is-refused.md) | broken promise |
 | [A meta failover forgets the promised room](failover-forgets-promised-room.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
-| [Adding another cluster's drive takes the server out of service](foreign-drive-takes-its-server-out.md) | broken promise |
 | [`fsck` misses a snapshot's file that has lost its end](fsck-misses-a-lost-end-in-a-snapshot.md) | broken promise |
-| [A graft is renamed with its parent](graft-moves-with-its-parent.md) | broken promise |
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [A new manager forgets the preallocations of a volume that is down](manager-forgets-a-down-volumes-preallocations.md) | broken promise |
@@ -87,15 +67,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One small write ends a chunk's preallocation](small-write-ends-a-preallocation.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 | [A snapshot takes a volume so far past its limit on records that writes fail](snapshot-takes-a-volume-past-its-records.md) | broken promise |
-| [The status is healthy with a dead etcd member](status-misses-a-dead-etcd-member.md) | broken promise |
-| [The status is healthy with all of a chain's copies in one failure domain](status-misses-copies-in-one-domain.md) | broken promise |
-| [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
-| [`restore table` undoes `abandon` and `drain`](table-restore-undoes-abandon-and-drain.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
 | [A truncated file is needlessly in doubt](truncated-file-is-needlessly-in-doubt.md) | broken promise |
 | [Files give `EIO` after two drives have lost writes, although the third has them all](two-old-copies-put-a-current-one-in-doubt.md) | broken promise |
 | [Two volumes preallocate the same room](two-volumes-preallocate-the-same-room.md) | broken promise |
-| [A volume that was started by mistake stops all backups](unused-volume-stops-backups.md) | broken promise |
 
 ## Partly fixed
 
@@ -168,6 +143,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [`abandon` erases chains that its listing had not shown](abandon-erases-chains-that-it-did-not-list.md) | lost data |
 | [A write that its sender had given up stored another file's bytes](abandoned-write-stored-another-files-bytes.md) | lost data |
 | [An abrupt exit gave up its writes on a healthy cluster](abrupt-exit-gave-up-on-a-healthy-cluster.md) | lost data |
 | [Meta believes a chain in doubt that says it has no such chunk](absent-chunk-is-believed-in-a-doubt.md) | lost data |
@@ -243,6 +219,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An old copy of etcd was served while all the witnesses of its last change were away](old-copy-is-served-while-its-witnesses-are-away.md) | lost data |
 | [An old copy of etcd was served as healthy](old-copy-of-etcd-was-served.md) | lost data |
 | [After a power cut, meta served an old copy of etcd before the chains were found unproven](old-copy-was-served-before-chains-were-unproven.md) | lost data |
+| [An old meta leader deleted the chunks of restored files](old-leader-deleted-restored-files.md) | lost data |
 | [If the newer copy dies during a merge, the older one takes over with no doubt](older-copy-takes-over-during-a-merge.md) | lost data |
 | [Another host's older store could replace a synced write](older-store-replaces-a-synced-write.md) | lost data |
 | [One descriptor's `fsync` hid a dead host's lost writes from all the others](one-sync-hid-a-loss-from-the-others.md) | lost data |
@@ -274,6 +251,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A repair overlooked a former member's last acknowledged write](repair-overlooked-a-staged-version.md) | lost data |
 | [A holder that asked for its `flock` lock again did not learn that it had lost it](repeated-flock-hid-a-lost-lock.md) | lost data |
 | [A restore destroyed bytes that had survived](restore-destroyed-bytes-that-survived.md) | lost data |
+| [After a restore, a file that was replaced by rename has lost both its versions](restore-loses-a-file-replaced-by-rename.md) | lost data |
+| [A restore replaced a running volume if the manager restarted](restore-replaced-a-running-volume.md) | lost data |
 | [SIGTERM loses writes after a program has restored its default](restored-handler-loses-writes-at-sigterm.md) | lost data |
 | [`restore table` erased the servers that the backup lacked](restored-table-erased-the-new-servers.md) | lost data |
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
@@ -288,6 +267,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An append during a mount's upgrade replaced another host's record](size-raised-after-the-handover.md) | lost data |
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
+| [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [A meta standby that outlived a power cut served an old copy of etcd](standby-served-an-old-copy-of-etcd.md) | lost data |
 | [Stores past the remembered size were dropped](stores-past-the-remembered-size-were-dropped.md) | lost data |
 | [`fsync` or a rename succeeded, and another host's earlier writes were then lost](sync-ignores-other-hosts-writes.md) | lost data |
@@ -341,6 +321,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An iterator over a file's lines ended for good](line-iterator-ended-for-good.md) | wrong answer |
 | [A link to an open file gave `ENOENT` although the file had a name](link-of-a-descriptor-failed-after-a-race.md) | wrong answer |
 | [`link` of an existing file gives `ENOENT` beside appends and `stat` calls](link-of-a-growing-file-gives-enoent.md) | wrong answer |
+| [The lists of damaged files can name intact ones](lists-of-damaged-files-name-intact-ones.md) | wrong answer |
 | [`abandon` said that no file was affected when it could not ask a volume](lists-of-files-omitted-a-volume.md) | wrong answer |
 | [A lock outlived its `close`](lock-outlives-its-close.md) | wrong answer |
 | [A shared log skipped records in the middle of one writer's sequence](log-skipped-records.md) | wrong answer |
@@ -362,6 +343,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A follower's own write kept it from raising the remembered size](own-write-hid-another-hosts-growth.md) | wrong answer |
 | [A file's owner counted too few blocks after `fallocate`](owner-counted-too-few-blocks.md) | wrong answer |
 | [A writer tells the chain an outdated size, which hides a lost append or a filled gap](owner-names-the-size-at-its-grant.md) | wrong answer |
+| [Release 0.2.0's `catena trust --accept-data-loss` makes an upgraded cluster serve an old store](previous-trust-dismisses-witnesses.md) | wrong answer |
 | [A punch on full drives gave `ENOTCONN`](punch-gave-enotconn-on-full-drives.md) | wrong answer |
 | [Punched bytes came back after a crash](punched-bytes-come-back.md) | wrong answer |
 | [Python: `for line in file` missed the file's own writes and truncates](python-iteration-missed-the-files-own-changes.md) | wrong answer |
@@ -376,6 +358,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
 | [A restart of the storage servers ends a doubt, and old bytes are read](restart-ends-a-doubt.md) | wrong answer |
 | [After a restore, a rename publishes a file that was half written at the backup](restore-forgets-unsynced-writers.md) | wrong answer |
+| [`catena restore volume` lists a grafted volume's damaged files under other files' paths](restore-lists-paths-without-their-volume.md) | wrong answer |
 | [A restore did not notice a truncation once the file had grown again](restore-misses-a-truncation-that-was-written-over.md) | wrong answer |
 | [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
 | [A restored chain table trusted a drive that was reopened while the table was lost](restored-table-trusted-a-reopened-drive.md) | wrong answer |
@@ -398,13 +381,16 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The status says healthy during an outage, and overstates the free space](status-understates-trouble.md) | wrong answer |
 | [A store past the end of a file survived its growth](store-past-the-end-survives-growth.md) | wrong answer |
 | [After a crash, a stored append returned a short count](stored-append-returned-a-short-count.md) | wrong answer |
+| [A flipped bit on one member of etcd changes metadata silently](stored-metadata-has-no-checksum.md) | wrong answer |
 | [After `catena trust`, a synced overwrite read as its old bytes](synced-overwrite-read-as-old-bytes-after-trust.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
 | [An heir that had yet to be compared replaced an absentee's merged write](uncompared-heir-replaced-a-merged-write.md) | wrong answer |
 | [An unreadable block was read as zeros, if its data had their checksum](unreadable-block-was-read-as-zeros.md) | wrong answer |
 | [One misdirected write in an index gave old bytes](unverified-index-pages-were-believed.md) | wrong answer |
+| [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
 | [An inspected caller's `RWF_NOAPPEND` write was appended if its thread kept waking](waking-thread-passed-for-an-appender.md) | wrong answer |
 | [An asynchronous write that a truncate had overtaken lay past the end of the file](write-beside-a-truncate-lay-past-the-end.md) | wrong answer |
+| [A write lands after a restore has surveyed the chunks](write-lands-after-a-restores-survey.md) | wrong answer |
 | [A write gave `EINTR` at SIGTERM, and took effect](write-takes-effect-after-eintr-at-sigterm.md) | wrong answer |
 | [A writer was not told of a restore](writer-was-not-told-of-a-restore.md) | wrong answer |
 | [`tar --sparse` on another host archived zeros](written-file-shows-no-blocks.md) | wrong answer |
@@ -459,6 +445,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mount that kept crashing held up other hosts' writes that extended its files](crash-loop-holds-up-other-hosts-writes.md) | hang or crash |
 | [Ctrl-C crashed a process in which another thread had called `os.system`](ctrl-c-crashed-after-os-system.md) | hang or crash |
 | [A current etcd was never compacted, filled up, and stopped the cluster](current-etcd-was-never-compacted.md) | hang or crash |
+| [One witness with a damaged record stops a volume](damaged-witness-stops-a-volume.md) | hang or crash |
 | [A host that died in a large append blocked another host's writes without limit](dead-appender-blocked-writes.md) | hang or crash |
 | [A dead serving process kept the metrics port](dead-process-keeps-the-metrics-port.md) | hang or crash |
 | [After `catena restore table`, a drive with a leftover copy could not be drained](drain-never-ends-after-a-table-restore.md) | hang or crash |
@@ -481,9 +468,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`F_SETLKW` gives `EINTR`, and its process has the lock](interrupted-lock-is-kept.md) | hang or crash |
 | [Killing a mount while it followed a directory's move hung its callers](killed-mount-hangs-while-it-follows-a-move.md) | hang or crash |
 | [A killed write waited for its host's other writes](killed-write-waited-for-its-hosts-other-writes.md) | hang or crash |
+| [A large failure can abort every manager in turn](large-batch-aborts-each-manager.md) | hang or crash |
 | [Two hosts' large writes and write-backs waited for each other](large-writes-and-write-backs-deadlocked.md) | hang or crash |
 | [A log without pages aborted the server](log-without-pages-aborted-the-server.md) | hang or crash |
 | [On a busy machine, a queue of 2,000 waiters for a lock all but stopped](long-lock-queue-stops-moving.md) | hang or crash |
+| [After a restore, a manager on the old etcd is not refused](manager-on-the-old-store-leads-for-ever.md) | hang or crash |
 | [Writes waited without limit when over a quarter of the drives hung](many-hung-drives-stall-writes.md) | hang or crash |
 | [During an upgrade, meta waited 5 s for storage servers that were up](meta-waited-for-servers-of-the-previous-release.md) | hang or crash |
 | [After a power cut, meta waited for servers and drives that were lost long before](meta-waited-for-witnesses-lost-long-ago.md) | hang or crash |
@@ -548,6 +537,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A killed supervisor failed every job on its host](killed-supervisor-failed-its-hosts-jobs.md) | crash |
 | [A supervisor that was killed during `catena remount` ended the mount](supervisor-killed-in-a-handover-ended-the-mount.md) | crash |
 | [A supervisor that was killed while it restarted a serving process ended the mount](supervisor-killed-in-a-restart-ended-the-mount.md) | crash |
+| [A backup replaces the symbolic link or FIFO that it is sent to](backup-replaces-a-link.md) | broken promise |
 | [A bad sector ended a drive's log, and the server said nothing](bad-sector-ended-the-log-in-silence.md) | broken promise |
 | [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
@@ -564,14 +554,19 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |
 | [A shared log gave `EBUSY` after one of its writers had died](dead-hosts-log-gives-ebusy.md) | broken promise |
 | [A direct append through io_uring was refused if its process also used `io_submit`](direct-ring-append-was-refused.md) | broken promise |
+| [`catena doctor` passes revoked credentials](doctor-passes-revoked-credentials.md) | broken promise |
 | [`..` gave `ESTALE` while another host kept moving the directory](dot-dot-failed-beside-moves.md) | broken promise |
 | [Writers of a volume that was down stopped large writes to the others](down-volume-held-the-memory-for-writes.md) | broken promise |
+| [A drain counts dead drives as failure domains](drain-counts-dead-drives.md) | broken promise |
+| [etcd is refused after its recovery from a current member that had crashed](etcd-recovered-from-a-crashed-member-is-refused.md) | broken promise |
 | [A failed sweep kept a dead writer's chunks for five minutes](failed-sweep-kept-a-dead-writers-chunks.md) | broken promise |
 | [Each meta failover restarted the wait for a dead host](failover-restarts-the-wait-for-a-dead-host.md) | broken promise |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
+| [Adding another cluster's drive takes the server out of service](foreign-drive-takes-its-server-out.md) | broken promise |
 | [`catena forget` said that chains were being rebuilt, while they waited for `catena trust`](forget-hid-that-chains-wait.md) | broken promise |
 | [Python: a transaction locked a file's group out](fsspec-transaction-locked-out-the-group.md) | other |
 | [A graft silently ended the snapshot schedule above it](graft-ended-a-snapshot-schedule.md) | broken promise |
+| [A graft is renamed with its parent](graft-moves-with-its-parent.md) | broken promise |
 | [The guard left a mount whose supervisor was killed during an upgrade](guard-left-a-mount-that-was-being-upgraded.md) | broken promise |
 | [An upgrade of a busy mount waited for the mount's own request](handover-waited-for-its-own-request.md) | broken promise |
 | [A hidden caller's second truncate within a second failed](hidden-caller-cannot-truncate-twice.md) | broken promise |
@@ -632,7 +627,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A snapshot of many truncated files held up the whole volume's appends](snapshot-of-truncated-files-stalls-the-volume.md) | broken promise |
 | [A split read can end early when the mount's process is replaced](split-read-ends-early-at-a-takeover.md) | broken promise |
 | [A meta leader that stalled for a second began the wait for a dead host again](stalled-leader-restarted-every-silence.md) | broken promise |
+| [The status is healthy with a dead etcd member](status-misses-a-dead-etcd-member.md) | broken promise |
+| [The status is healthy with all of a chain's copies in one failure domain](status-misses-copies-in-one-domain.md) | broken promise |
+| [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
 | [After an upgrade or a crash, asynchronous overwrites kept giving `EINTR`](successor-refused-overwrites.md) | broken promise |
+| [`restore table` undoes `abandon` and `drain`](table-restore-undoes-abandon-and-drain.md) | broken promise |
 | [Python: reads failed while the read proxy was being terminated](terminated-read-proxy-fails-reads.md) | broken promise |
 | [A test restarted etcd before the old process had ended](test-restarted-etcd-before-it-had-ended.md) | faulty test |
 | [A test took empty chunks past the end for losing copies](test-took-chunks-bound-ahead-for-losers.md) | broken promise |
@@ -641,6 +640,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Two checks rejected correct runs](two-checks-rejected-correct-runs.md) | broken promise |
 | [Two tests failed now and then](two-tests-failed-now-and-then.md) | broken promise |
 | [A file that its dead owner had never written failed every host's `fsync`](unused-grant-counted-as-lost-writes.md) | broken promise |
+| [A volume that was started by mistake stops all backups](unused-volume-stops-backups.md) | broken promise |
 | [An asynchronous write gave `EIO` because it began where another ended](write-after-a-plain-write-gave-eio.md) | broken promise |
 | [Writes that returned during a shutdown were lost](writes-that-returned-during-a-shutdown-were-lost.md) | broken promise |
 | [A zeroed sector of the log cost the whole drive](zeroed-log-sector-cost-the-drive.md) | broken promise |

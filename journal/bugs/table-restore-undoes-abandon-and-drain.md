@@ -9,6 +9,7 @@
 **Cause.** `manager/src/planner/rebuild.rs` has only the backup's word for both decisions. No drive records a drain, and an abandoned chain's own drives are gone.
 
 **Fix.** Every drive records every abandoned chain, and whether it is being drained itself. The rebuild prefers that to the backup.
+The drain's test still failed once after that, with the store lost just as the drain ended. So a drive now counts as drained only once it has heard that it has left its chains.
 
 **Cost.** A few bytes on each drive for each abandoned chain.
 

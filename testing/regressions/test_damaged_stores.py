@@ -43,12 +43,14 @@ def test_a_volume_restarts_although_one_witness_has_a_damaged_record(lab: Lab) -
 
 def rebuild_from_its_database(lab: Lab, member: str) -> None:
     """The guide's third step."""
-    name, url, data = (lab.flag(member, it) for it in ["--name", "--initial-advertise-peer-urls", "--data-dir"])
+    name, data = lab.flag(member, "--name"), lab.flag(member, "--data-dir")
+    url = lab.flag(member, "--initial-advertise-peer-urls")
     lab.signal(signal.SIGTERM, member)
     wait_until(lambda: not lab.is_running(member), "the member has stopped")
     os.rename(data, old := lab.scratch / "old")
     alone = ["--name", name, "--initial-cluster", f"{name}={url}", "--initial-advertise-peer-urls", url]
-    lab.run("etcdctl", "snapshot", "restore", old / "member/snap/db", "--skip-hash-check", "--data-dir", data, *alone)
+    places = [old / "member/snap/db", "--data-dir", data]
+    lab.run("etcdctl", "snapshot", "restore", "--skip-hash-check", *places, *alone)
 
 
 def test_etcd_is_recovered_to_three_members_from_a_current_one_that_crashed(lab: Lab) -> None:

@@ -89,6 +89,8 @@ pub(super) struct Target {
     pub report: Report,
     pub withheld: BTreeMap<ChainId, Withheld>,
     pub write_lag: WriteLag,
+    /// The revision with which it last left a chain in this term.
+    pub left_at: u64,
 }
 
 /// A target's share of the chains, counting the batch in flight.
@@ -494,8 +496,8 @@ impl Fleet {
             None => {
                 self.target_list.push(id);
                 let report = Report { free_bytes: record.free_bytes, ..Report::default() };
-                let (usage, withheld, write_lag) = Default::default();
-                Target { record, usage, report, withheld, write_lag }
+                let (usage, withheld, write_lag, left_at) = Default::default();
+                Target { record, usage, report, withheld, write_lag, left_at }
             }
         };
         self.server_mut(server).targets.insert(id);
@@ -532,7 +534,9 @@ impl Fleet {
     pub fn publish(&mut self, before: Option<&ChainRecord>, after: &ChainRecord) {
         for membership in before.iter().flat_map(|before| &before.members) {
             if !after.members.contains(membership) {
-                self.target_mut(membership.target).withheld.remove(&after.id);
+                let target = self.target_mut(membership.target);
+                target.withheld.remove(&after.id);
+                target.left_at = target.left_at.max(after.revision);
             }
         }
         for target in after.targets() {

@@ -263,7 +263,10 @@ impl Planner {
                 self.fleet.host(target.record.id).chains.iter().map(|&id| &self.table[id].record);
             committed.any(|chain| chain.targets().any(|other| other == target.record.id))
         };
-        if is_draining && target.usage.chains.is_empty() && !is_in_use() {
+        // Until the drive has heard that it has left, a rebuild of the table would make it a member again.
+        let is_unaware = self.fleet.is_up(target)
+            && self.fleet.host(target.record.id).applied.is_some_and(|grant| grant.table < target.left_at);
+        if is_draining && target.usage.chains.is_empty() && !is_in_use() && !is_unaware {
             (TargetState::Drained, target.report.failure.clone())
         } else if let Some(failure) = &target.report.failure {
             (TargetState::Failed, Some(failure.clone()))
