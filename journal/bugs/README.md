@@ -11,6 +11,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
 | [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
+| [`restore table` overlooks servers that were added after the backup](table-restore-overlooks-added-servers.md) | lost data |
 | [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
 | [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
@@ -22,6 +23,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
 | [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
+| [`restore table` misses writes made after `min-copies` was lowered](table-restore-assumes-the-old-min-copies.md) | wrong answer |
 | [One client can claim every volume's room](client-can-claim-all-the-room.md) | security |
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
@@ -32,9 +34,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks the directory that it is grafted in](down-volume-blocks-its-parent-directory.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
+| [One logged write to a damaged page closes the whole of a last copy](logged-write-prevents-a-salvage.md) | hang or crash |
 | [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
 | [`mmap` on a mount deadlocks with the same process's Python client](mmap-deadlocks-with-the-package.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
+| [Chains wait for a damaged drive that has moved to another server](moved-damaged-drive-is-not-recognised.md) | hang or crash |
 | [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |

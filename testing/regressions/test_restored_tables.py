@@ -1,0 +1,58 @@
+"""A restored table puts exactly the files in doubt that may have lost writes."""
+
+from harness import attempt, expect, known_issue, read_file, wait_until, write_file
+from harness.lab import Lab
+from harness.older_copies import restore_the_table
+
+
+def knows_its_chains(lab: Lab, server: str) -> bool:
+    drive = lab.drive(server)
+    return all((drive / it).exists() and (drive / it).read_bytes().strip() for it in ("lineage", "chains"))
+
+
+@known_issue("table-restore-assumes-the-old-min-copies")
+def test_a_restored_table_gives_no_old_bytes_after_the_minimum_of_copies_was_lowered(lab: Lab) -> None:
+    lab.up("--flag=manager=--min-copies=2", cache_mib=0)
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    lab.admin("backup", "--to", lab.scratch / "backup")
+    wait_until(lambda: all(knows_its_chains(lab, it) for it in lab.servers()), "the drives know the table")
+    lab.kill("storage-1", "storage-2")
+    wait_until(lambda: lab.members("file") == ["storage-0"], "one member is left")
+    lab.kill("manager-0")
+    plan = lab.directory / "lab.json"
+    plan.write_text(plan.read_text().replace("--min-copies=2", "--min-copies=1"))
+    lab.do("start", "manager-0")
+    write_file(here, b"new", 0)
+    lab.kill("storage-0")
+    restore_the_table(lab, lambda: lab.each("start", "storage-1", "storage-2"), "--without", "storage-0")
+    found = attempt(read_file, there)
+    expect(found != b"old", "after the restore, the file gives overwritten bytes and no error")
+
+
+@known_issue("table-restore-overlooks-added-servers", sometimes=True)
+def test_a_restored_table_gives_no_old_bytes_while_an_added_server_is_down(lab: Lab) -> None:
+    lab.up(cache_mib=0)
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    lab.admin("backup", "--to", backup := lab.scratch / "backup")
+    original = lab.servers()
+    wait_until(lambda: all(knows_its_chains(lab, it) for it in original), "the drives know the table")
+    lab.kill("storage-0", "storage-1")
+    added = lab.do("add").stdout.split()[-1]
+    wait_until(lambda: set(lab.members("file")) == {"storage-2", added}, "the added server has joined")
+    write_file(here, b"new", 0)
+
+    place = [word for flag in ("--store", "--listen") for word in (flag, lab.flag("manager-0", flag))]
+    restore = ["restore", "table", "--from", backup, "--credentials", lab.credentials("server"), *place]
+    lab.do("wipe", "manager-0")
+    lab.power_cut("storage-2", added)
+    lab.do("wipe", "storage-2")
+    lab.each("start", *original)
+    is_refused = lab.catena(*restore, check=False).status != 0
+    lab.do("start", added)
+    if is_refused:
+        lab.catena(*restore)
+    lab.do("start", "manager-0")
+    found = attempt(read_file, there, seconds=60)
+    expect(found != b"old", "after the restore, a synced overwrite is undone")
