@@ -1,6 +1,6 @@
 # Two volumes preallocate the same room
 
-**Status:** open. **Kind:** broken promise. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** broken promise. **Area:** writes, locks and syncs.
 
 **How it showed.** On a cluster of 1 GiB, `fallocate` of 600 MiB succeeded in each of two volumes. The second file's writes then gave `ENOSPC`, and it kept none of those that had returned.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A leader grants a preallocation from the manager's last answer, which is up to 0.2 s behind the other volumes (`meta/src/volume/preallocations.rs`).
 
-**Fix.** None has been built. Answer a preallocation beyond the volume's own limit only after the manager has counted it.
+**Fix.** A preallocation of up to half of what the volume may still promise counts against that limit. A larger one is answered only once the manager has counted it.
 
-**Test.** `test_two_volumes_cannot_preallocate_more_than_the_cluster_has` in `testing/regressions/test_room.py` is expected to fail.
+**Cost.** A large `fallocate` takes about 0.1 s longer, and waits while no manager leads.
+
+**Test.** `test_two_volumes_cannot_preallocate_more_than_the_cluster_has` in `testing/regressions/test_room.py`.

@@ -3,7 +3,7 @@
 import errno
 import os
 
-from harness import MIB, Lab, attempt, expect, in_process, in_thread, known_issue, read_file, write_file
+from harness import MIB, Lab, attempt, expect, in_process, in_thread, read_file, write_file
 from harness.wire import Connection, Session, record
 from test_hostile_clients import CREATE, ROOT_OF_VOLUME_1, connect_to_meta, issue
 
@@ -42,7 +42,6 @@ def test_a_writable_bind_of_a_read_only_mount_takes_no_write_after_a_remount_or_
     assert read_file(lab.path(0, "file")) == b"data"
 
 
-@known_issue("client-can-claim-all-the-room")
 def test_a_client_that_overstates_its_unsent_bytes_takes_no_room_from_other_volumes(lab: Lab) -> None:
     lab.up("--volumes=2", "--drive-gib=1", servers=1, mounts=1)
     session = Session(connect_to_meta(lab, issue(lab, "--write", 1), "meta-1"))

@@ -55,7 +55,6 @@ def expect_room(file: int, mib: int, seconds: int = 90) -> None:
     expect((outcome := attempt(write, seconds=seconds)) is None, f"writing {mib} MiB gives {outcome!r}")
 
 
-@known_issue("shared-writes-take-promised-room", sometimes=True)
 def test_hosts_that_fill_a_shared_file_in_stripes_leave_other_writers_their_room(lab: Lab) -> None:
     def keep_logging(name: str) -> int:
         log, accepted = create(lab.path(2, name), os.O_APPEND), 0
@@ -97,7 +96,6 @@ def test_a_punch_of_bytes_that_were_never_written_takes_no_space(lab: Lab) -> No
 
 
 # The other host must fill the cluster before the first sends its writes by itself, after five seconds.
-@known_issue("failover-forgets-promised-room", sometimes=True)
 def test_buffered_writes_keep_their_room_through_a_restart_of_meta(lab: Lab) -> None:
     up(lab)
     filler, parts = create(lab.path(1, "filler")), [create(lab.path(0, f"part-{it}")) for it in range(40)]
@@ -114,14 +112,14 @@ def test_buffered_writes_keep_their_room_through_a_restart_of_meta(lab: Lab) -> 
     expect(not failures, f"{len(failures)} syncs fail, with {failures[:1]}")
 
 
-@known_issue("two-volumes-preallocate-the-same-room")
 def test_two_volumes_cannot_preallocate_more_than_the_cluster_has(lab: Lab) -> None:
     up(lab, "--volumes=2", mounts=1)
     files = [create(lab.path(0, name)) for name in ("file", "volume-1/file")]
     for _ in range(5):
         time.sleep(2)  # Both volumes hear how much is free.
         calls = [in_thread(os.posix_fallocate, file, 0, 600 * MIB) for file in files]
-        expect(any([call.outcome() for call in calls]), "1,200 MiB of 1 GiB have been preallocated")
+        outcomes = [call.outcome() for call in calls]
+        expect(outcomes.count(None) == 1, f"two calls for 600 MiB of 1 GiB give {outcomes}")
         for file in files:
             os.ftruncate(file, 0)
 
@@ -153,7 +151,6 @@ def test_a_preallocation_outlives_a_restart_of_the_manager_while_its_volume_is_d
     expect_room(os.open(reserved, os.O_WRONLY), 600)
 
 
-@known_issue("other-volumes-claims-give-enospc")
 def test_a_preallocation_in_one_volume_leaves_the_rest_of_the_room_to_another(lab: Lab) -> None:
     up(lab, "--volumes=2", mounts=1)
     other = create(lab.path(0, "other"))
@@ -164,7 +161,6 @@ def test_a_preallocation_in_one_volume_leaves_the_rest_of_the_room_to_another(la
 
 
 # The writer must get that far within the 30 s for which the dead leader's share stays set aside.
-@known_issue("other-volumes-claims-give-enospc", sometimes=True)
 def test_an_idle_volume_that_is_down_takes_no_room_from_another(lab: Lab) -> None:
     up(lab, "--volumes=2", mounts=1)
     time.sleep(2)  # Both volumes have their shares.
@@ -172,7 +168,6 @@ def test_an_idle_volume_that_is_down_takes_no_room_from_another(lab: Lab) -> Non
     expect_room(create(lab.path(0, "file")), 700)
 
 
-@known_issue("dead-hosts-slices-keep-their-room", sometimes=True)
 def test_the_room_of_a_dead_hosts_slices_comes_back(lab: Lab) -> None:
     up(lab, mounts=3)
     for number in range(12):
@@ -198,7 +193,6 @@ def test_the_space_of_a_deleted_file_comes_back_although_its_writer_has_died(lab
     expect(is_back, "the volume is empty, and its quota is used up")
 
 
-@known_issue("punch-of-frozen-chunks-needs-room")
 def test_whole_chunks_that_were_once_in_a_snapshot_can_be_punched_without_room_for_copies(lab: Lab) -> None:
     up(lab, mounts=1)
     (tree := lab.path(0, "tree")).mkdir()
@@ -211,7 +205,6 @@ def test_whole_chunks_that_were_once_in_a_snapshot_can_be_punched_without_room_f
     expect(outcome == 0, f"the punch gives {outcome!r}")
 
 
-@known_issue("snapshot-takes-a-volume-past-its-records")
 def test_files_stay_writable_after_a_snapshot_has_doubled_the_volumes_records(lab: Lab) -> None:
     lab.up("--flag=meta=--store-mib=8", mounts=1)
     write_file(log := lab.path(0, "log"), b"first")

@@ -16,8 +16,11 @@ pub struct RoomClaim {
     pub promised_bytes: u64,
     /// The [`Room::limit_bytes`] that it goes by until it has the answer.
     pub limit_bytes: u64,
-    /// What `fallocate` has set aside.
+    /// What `fallocate` has set aside, or is waiting to.
     pub preallocated_bytes: u64,
+    /// Hosts may have buffered writes under an earlier leader's promises, whose size this leader does not know.
+    #[serde(default)]
+    pub has_unknown_promises: bool,
 }
 
 /// The manager's answer to a [`RoomClaim`].
@@ -31,4 +34,9 @@ pub struct Room {
     pub available_bytes: u64,
     /// How long ago the drives were measured, at most.
     pub age_ms: u32,
+    /// Free space that is not available yet, because a leader that has failed or is silent may have promised it.
+    #[serde(default)]
+    pub withheld_bytes: u64,
+    /// The [`RoomClaim::preallocated_bytes`] that this answers, and that no other volume can now take. 0.2.0 sends none.
+    pub preallocated_bytes: Option<u64>,
 }

@@ -18,6 +18,10 @@ use crate::{Error, Result, interrupt};
 const LIBRARY_BUFFER_BYTES: u64 = 128 << 10;
 /// In a stream of full buffers every write may be the last, so it may use the margin only until its file has this size.
 const MAX_STREAM_IN_MARGIN_BYTES: u64 = 1 << 20;
+/// Room is short below the greater of these bytes and this part of the capacity. Neither can be written in the seconds by
+/// which a host's figure lags.
+const PLENTY_BYTES: u64 = 4 << 30;
+const PLENTY_DIVISOR: u64 = 100;
 
 /// A quota grant that an owner must ask for.
 pub(super) struct MissingQuota {
@@ -50,7 +54,14 @@ impl State {
         let chunks = self.layout.slice(indexes(range));
         let copied: u64 = chunks.places().map(|(index, _)| self.bytes_to_copy_at_size(index, size)).sum();
         let grown = self.owner.as_ref()?.chunks.saturating_mul(CHUNK).min(size);
-        self.missing_grant(grown, copied, 0).filter(|_| copied > 0)
+        let mut missing = self.missing_grant(grown, copied, 0).filter(|_| copied > 0)?;
+        // The copy of a chunk that is punched whole counts against the quota, but is empty.
+        let emptied = chunks
+            .places()
+            .filter(|&(index, _)| range.start <= index * CHUNK && size.min((index + 1) * CHUNK) <= range.end);
+        missing.room.new_bytes -=
+            emptied.map(|(index, _)| self.bytes_to_copy_at_size(index, size)).sum::<u64>();
+        Some(missing)
     }
 
     /// For a change that takes the allocated size to `grown`, and copies and overwrites that many more bytes.
@@ -130,6 +141,12 @@ impl State {
 }
 
 impl Core {
+    /// Whether writes that ask for no room could take what has been promised to others.
+    pub(super) fn is_room_short(&self) -> bool {
+        let space = self.io.chunks.space();
+        space.capacity_bytes > 0 && space.free_bytes < PLENTY_BYTES.max(space.capacity_bytes / PLENTY_DIVISOR)
+    }
+
     /// The caller must check again what is missing, and whether it still owns the file.
     ///
     /// Meta counts what was unsent for as long as the call waits, so this first sends everything if there

@@ -41,7 +41,8 @@ impl Core {
         progress: &mut Progress,
     ) -> Result<()> {
         fencing_failure(inode, state, |state, epoch| {
-            let extends = reserve(inode, state, epoch, &(offset..offset + bytes.len() as u64))?;
+            let range = offset..offset + bytes.len() as u64;
+            let extends = reserve(inode, state, epoch, &range, self.is_room_short())?;
             self.write_through(inode, state, (epoch, extends), offset, bytes, progress)
         })
     }
@@ -208,15 +209,21 @@ fn fencing_failure<T>(
 }
 
 /// Ensures that every chunk in `range` exists, and contains every append that has returned. Returns whether the write
-/// grows the file.
-fn reserve(inode: &Inode, state: &mut Guard<'_>, epoch: Epoch, range: &Range<u64>) -> Result<bool> {
+/// grows the file. With `needs_room` it asks meta even if the chunks exist, since they may be nearly empty.
+fn reserve(
+    inode: &Inode,
+    state: &mut Guard<'_>,
+    epoch: Epoch,
+    range: &Range<u64>,
+    needs_room: bool,
+) -> Result<bool> {
     // Only an owner can put a copy in the place of a frozen chunk.
     if indexes(range).filter_map(|index| state.locate(index)).any(StoredChunk::is_frozen) {
         return Err(meta::Error::NeedsOwnership.into());
     }
     let (size, chunks_end) = (state.attributes.size, range.end.next_multiple_of(CHUNK));
     let is_admitted = chunks_end <= size || state.shared.overwritable == Some((epoch, chunks_end));
-    let must_reserve = state.shared.must_reserve && !range.is_empty();
+    let must_reserve = (state.shared.must_reserve || needs_room) && !range.is_empty();
     if is_admitted && !must_reserve && range.end <= size && !touches_hole(&state.layout, range) {
         return Ok(false);
     }

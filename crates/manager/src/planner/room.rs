@@ -2,7 +2,7 @@
 //!
 //! Invariant: no answer takes the sum of the volumes' limits above a third of the free space. Clients choose their chains
 //! freely, and with three copies even the worst choices place a third of what the best would. Ordinary choices leave the
-//! rest for hedged writes, and for the promises of a leader that has failed.
+//! rest for hedged writes. What a failed or silent leader may have promised is *withheld*: it does not count as free.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,21 +16,43 @@ use super::Planner;
 
 /// A leader that has been silent for this long is taken to have no promises left. Its preallocations still count.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(30);
+/// Twenty of a leader's renewals.
+const SILENT_AFTER: Duration = Duration::from_secs(2);
+/// Whatever the other volumes' clients ask for, a volume can get this part of an even share.
+const MIN_SHARE_DIVISOR: u64 = 4;
 /// Twice the largest write.
 const MIN_MARGIN_BYTES: u64 = 32 << 20;
 
-/// Each volume's latest claim and when it came. Its limit is the highest that the leader may be going by.
+/// What the volumes have taken.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Claims(BTreeMap<u16, (RoomClaim, Moment)>);
+pub(super) struct Claims {
+    /// Each volume's latest claim and when it came. Its limit is the highest that the leader may be going by.
+    latest: BTreeMap<u16, (RoomClaim, Moment)>,
+    /// The most that failed leaders can have promised without their successors knowing.
+    unknown_bytes: u64,
+}
 
 impl Claims {
     fn sum(&self, of: impl Fn(&RoomClaim) -> u64) -> u64 {
-        self.0.values().map(|(claim, _)| of(claim)).fold(0, u64::saturating_add)
+        self.latest.values().map(|(claim, _)| of(claim)).fold(0, u64::saturating_add)
+    }
+
+    fn sum_if_silent(&self, is_silent: bool, now: Moment, of: impl Fn(&RoomClaim) -> u64) -> u64 {
+        let chosen =
+            self.latest.values().filter(|&&(_, heard_at)| (now - heard_at >= SILENT_AFTER) == is_silent);
+        chosen.map(|(claim, _)| of(claim)).fold(0, u64::saturating_add)
+    }
+
+    /// What may have been promised, although no leader says so. All volumes together may promise `max_bytes` at present.
+    fn withhold(&mut self, max_bytes: u64, now: Moment) -> u64 {
+        let is_any_unknown = self.latest.values().any(|(claim, _)| claim.has_unknown_promises);
+        self.unknown_bytes = if is_any_unknown { self.unknown_bytes.max(max_bytes) } else { 0 };
+        self.unknown_bytes.max(self.sum_if_silent(true, now, |it| it.limit_bytes))
     }
 
     fn expire(&mut self, now: Moment) {
-        for (claim, _) in self.0.values_mut().filter(|(_, heard_at)| now - *heard_at >= CLAIM_LIFETIME) {
-            (claim.promised_bytes, claim.limit_bytes) = (0, 0);
+        for (claim, _) in self.latest.values_mut().filter(|(_, heard_at)| now - *heard_at >= CLAIM_LIFETIME) {
+            (claim.promised_bytes, claim.limit_bytes, claim.has_unknown_promises) = (0, 0, false);
         }
     }
 }
@@ -40,31 +62,38 @@ impl Planner {
     pub fn claim_room(&mut self, claim: RoomClaim, now: Moment) -> Response {
         let is_superseded =
             |&(later, at): &(RoomClaim, Moment)| later.term > claim.term && now - at < CLAIM_LIFETIME;
-        let is_superseded = self.claims.0.get(&claim.volume).is_some_and(is_superseded);
+        let is_superseded = self.claims.latest.get(&claim.volume).is_some_and(is_superseded);
         let Some(age) = self.survey.age(now).filter(|_| !is_superseded) else { return Response::NotYet };
         self.claims.expire(now);
-        self.claims.0.remove(&claim.volume);
+        self.claims.latest.insert(claim.volume, (claim, now));
+        let (free, margin) = (self.survey.free_bytes, self.margin_bytes());
+        let share_of = |bytes: u64| bytes / u64::from(self.settings.copies.max(3));
+        let withheld_bytes = self.claims.withhold(share_of(free), now).min(free);
+        let unallocated = (free - withheld_bytes).saturating_sub(self.claims.sum(|it| it.preallocated_bytes));
+        let for_all = unallocated.saturating_sub(margin).min(share_of(free - withheld_bytes));
 
-        let (others, margin) = (&self.claims, self.margin_bytes());
-        let free = self.survey.free_bytes.saturating_sub(others.sum(|it| it.preallocated_bytes));
-        let unallocated = free.saturating_sub(claim.preallocated_bytes);
-        let for_all = unallocated.saturating_sub(margin).min(free / u64::from(self.settings.copies.max(3)));
-        let promised_by_others = others.sum(|it| it.promised_bytes);
+        let volumes = self.volumes().len().max(self.claims.latest.len()) as u64;
+        self.claims.latest.remove(&claim.volume);
+        let others = &self.claims;
+        let promised_by_others = others.sum_if_silent(false, now, |it| it.promised_bytes);
         let spare = for_all.saturating_sub(promised_by_others).saturating_sub(claim.promised_bytes);
-        let volumes = self.volumes().len().max(others.0.len() + 1) as u64;
         let limit_bytes = match Bug::RoomOfferedTwice.is_on() {
             true => for_all,
             false => for_all
-                .saturating_sub(others.sum(|it| it.limit_bytes))
-                .min(claim.promised_bytes.saturating_add(spare / volumes)),
+                .saturating_sub(others.sum_if_silent(false, now, |it| it.limit_bytes))
+                .min(claim.promised_bytes.saturating_add(spare / volumes))
+                .min(for_all - for_all / volumes / MIN_SHARE_DIVISOR * (volumes - 1)),
         };
+        let taken = [withheld_bytes, margin, promised_by_others, others.sum(|it| it.preallocated_bytes)];
         let highest = limit_bytes.max(claim.limit_bytes).max(claim.promised_bytes);
-        self.claims.0.insert(claim.volume, (RoomClaim { limit_bytes: highest, ..claim }, now));
+        self.claims.latest.insert(claim.volume, (RoomClaim { limit_bytes: highest, ..claim }, now));
         Response::Room(Room {
             limit_bytes,
-            margin_bytes: self.survey.free_bytes.min(margin) / 2,
-            available_bytes: free.saturating_sub(margin).saturating_sub(promised_by_others),
+            margin_bytes: free.min(margin) / 2,
+            available_bytes: taken.into_iter().fold(free, u64::saturating_sub),
             age_ms: age.as_millis() as u32,
+            withheld_bytes,
+            preallocated_bytes: Some(claim.preallocated_bytes),
         })
     }
 

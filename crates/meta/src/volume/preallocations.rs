@@ -73,15 +73,14 @@ impl Volume {
             return Ok(());
         }
         self.check_quota_for(needed.saturating_sub(ledger.granted_to(inode)))?;
-        if ledger.preallocated_bytes().saturating_add(more)
-            > self.preallocatable_bytes()?.unwrap_or(cluster_free_bytes)
-        {
-            return Err(Error::NoSpace.into());
-        }
-        if self.tree.format_level.allows(Feature::Preallocations) {
+        let is_stored = self.tree.format_level.allows(Feature::Preallocations);
+        if is_stored {
             self.check_room_for(inode, &preallocation)?;
             // These leases let other hosts cache `st_blocks`.
             self.recall_unless(inode, &[Right::Cached, Right::Owned], |_, holder| holder == client)?;
+        }
+        self.claim_preallocation(inode, more, cluster_free_bytes)?;
+        if is_stored {
             self.set_preallocation(inode, preallocation);
         }
         Ok(())

@@ -376,6 +376,12 @@ impl Volume {
         self.tree.totals.record_bytes >= self.settings.max_record_bytes_for_writes()
     }
 
+    /// Halfway from the limit for creates to that for writes, so that versions alone never stop writes.
+    pub(super) fn is_too_full_for_versions(&self) -> bool {
+        self.tree.totals.record_bytes
+            >= self.settings.max_record_bytes().midpoint(self.settings.max_record_bytes_for_writes())
+    }
+
     fn refusal_of_bytes(&self) -> Error {
         if self.is_too_full_for_layouts() { Error::VolumeFull } else { Error::ByteQuota }
     }

@@ -8,13 +8,14 @@
 //! - Nothing is promised that would take held and spent room above the [limit](catena_wire::room) from the manager, except
 //!   from the margin, or to a preallocated file.
 //! - A write that finds no room is refused before it has changed anything.
+//! - The manager withholds room for as long as an owner may have buffered writes under an earlier leader's promise.
 //! - What owners get in advance beyond an eighth of their file comes from the upper half of the limit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use catena_types::sabotage::Bug;
-use catena_types::{CHUNK_BYTES, InodeId, Moment};
+use catena_types::{CHUNK_BYTES, ClientId, InodeId, Moment};
 use catena_wire::meta::{Error, RoomRequest, UNLIMITED};
 use catena_wire::room::{Room, RoomClaim};
 
@@ -36,6 +37,8 @@ const DELETIONS_SHOW_WITHIN: Duration = Duration::from_millis(1500);
 const MAX_FIGURE_AGE: Duration = Duration::from_secs(5);
 /// For this long, appends that a full drive has refused are placed again.
 const PLACE_AGAIN_FOR: Duration = Duration::from_secs(20);
+/// A call that still waits is attempted far more often than this.
+const WISH_LIFETIME: Duration = Duration::from_secs(1);
 const RANGE_RECALL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What a leader knows of the cluster's free space.
@@ -55,9 +58,15 @@ pub enum Supply {
 pub struct RoomLedger {
     supply: Supply,
     owners: BTreeMap<InodeId, OwnersRoom>,
+    /// The files whose owners had unsynced writes under an earlier leader, and have not committed since.
+    inherited: BTreeSet<InodeId>,
+    /// The preallocations that wait for the manager to count them: their bytes, and when they were last attempted.
+    wishes: BTreeMap<InodeId, (u64, Moment)>,
     /// For owners, range leases and appends. Sizes come from clients, so the sums are wide.
     held_bytes: u128,
-    /// The part of that which owners are not known to use.
+    /// The part of that for expired hosts' range leases, once others need it.
+    lapsed_bytes: u128,
+    /// The part of `held_bytes` which owners are not known to use.
     headroom_bytes: u128,
     /// Since the last tick.
     newly_spent_bytes: u128,
@@ -66,6 +75,7 @@ pub struct RoomLedger {
     /// The sum of those two.
     spent_bytes: u128,
     last_promise: Moment,
+    last_without_withholding: Moment,
     /// When chunks were last discarded or deleted, and how many were then left to delete.
     last_deletion: (Moment, u64),
     last_range_recall: Moment,
@@ -107,7 +117,8 @@ impl RoomLedger {
     /// much of it was spent.
     pub fn settle_owner(&mut self, inode: InodeId, grown_bytes: u64) -> u64 {
         let OwnersRoom { held_bytes, used_bytes } = self.replace_owner(inode, OwnersRoom::default());
-        let spent_bytes = held_bytes.min(grown_bytes.max(used_bytes));
+        let unknown_bytes = if self.inherited.remove(&inode) { MAX_AMPLE_BYTES } else { 0 };
+        let spent_bytes = held_bytes.max(unknown_bytes).min(grown_bytes.max(used_bytes));
         self.spend(spent_bytes);
         spent_bytes
     }
@@ -128,7 +139,7 @@ impl RoomLedger {
     }
 
     fn promised_bytes(&self) -> u64 {
-        (self.held_bytes + self.spent_bytes).try_into().unwrap_or(u64::MAX)
+        (self.held_bytes.saturating_sub(self.lapsed_bytes) + self.spent_bytes).try_into().unwrap_or(u64::MAX)
     }
 
     fn room(&self) -> Option<Room> {
@@ -143,19 +154,28 @@ impl RoomLedger {
 impl Volume {
     /// What to tell the manager.
     pub fn room_claim(&self, term: u64) -> RoomClaim {
+        let wishes = self.room.wishes.values().map(|&(bytes, _)| bytes);
+        let has_live_owner =
+            |&inode: &InodeId| self.tree.writers_of(inode).any(|it| !self.tree.is_expired(it));
         RoomClaim {
             volume: self.settings.volume.0,
             term,
-            // Owners say themselves how much they have buffered, so a quota bounds what other volumes give up for that.
+            // Owners say themselves how much they need, so a quota bounds what other volumes give up for that.
             promised_bytes: self.room.promised_bytes().min(self.max_chunk_bytes().unwrap_or(u64::MAX)),
             limit_bytes: self.room.room().map_or(0, |room| room.limit_bytes),
-            preallocated_bytes: self.quota_ledger.preallocated_bytes(),
+            preallocated_bytes: wishes.fold(self.quota_ledger.preallocated_bytes(), u64::saturating_add),
+            has_unknown_promises: self.room.inherited.iter().any(has_live_owner),
         }
     }
 
     /// Takes the manager's answer. Waiting calls are attempted again at the next tick.
     pub fn set_supply(&mut self, supply: Supply) {
         let ledger = &mut self.room;
+        if let Supply::Known(_, asked) = supply
+            && ledger.room().is_none_or(|earlier| earlier.withheld_bytes == 0)
+        {
+            ledger.last_without_withholding = asked;
+        }
         ledger.supply = supply;
         let is_measured = |&mut (spent_by, _): &mut (Moment, u128)| match supply {
             Supply::Unlimited => true,
@@ -168,6 +188,12 @@ impl Volume {
     }
 
     pub(super) fn inherit_room(&mut self) {
+        let is_buffering = |&&(inode, client): &&(InodeId, ClientId)| {
+            self.tree.write_epochs.get(&inode).is_some_and(|it| it.owned)
+                && self.may_have_unsynced_writes(inode, client)
+        };
+        self.room.inherited =
+            self.tree.writers.iter().filter(is_buffering).map(|&(inode, _)| inode).collect();
         for (&(_, start), &(end, _)) in &self.tree.range_leases {
             self.room.hold(end.saturating_sub(start).saturating_mul(CHUNK_BYTES.into()));
         }
@@ -182,13 +208,23 @@ impl Volume {
         if ledger.last_deletion.1 != self.tree.totals.garbage_chunks {
             ledger.last_deletion = (now, self.tree.totals.garbage_chunks);
         }
+        ledger.wishes.retain(|_, &mut (_, attempted)| now - attempted < WISH_LIFETIME);
         let is_due = now - ledger.last_range_recall >= RANGE_RECALL_INTERVAL;
         if is_due && matches!(ledger.supply, Supply::Known(..)) && self.ample_room() == 0 {
             self.room.last_range_recall = now;
             // A leased chunk that is on the drives counts twice until it is published.
             self.ask_to_publish_ranges();
             self.release_room_of_expired_owners();
+            self.count_lapsed_ranges();
+        } else if self.room.lapsed_bytes > 0 {
+            self.count_lapsed_ranges();
         }
+    }
+
+    fn count_lapsed_ranges(&mut self) {
+        let lapsed = self.tree.range_leases.iter().filter(|&(_, &(_, holder))| self.tree.is_expired(holder));
+        let chunks: u128 = lapsed.map(|(&(_, start), &(end, _))| u128::from(end.saturating_sub(start))).sum();
+        self.room.lapsed_bytes = chunks * u128::from(CHUNK_BYTES);
     }
 
     /// Such an owner asks again before it buffers more.
@@ -216,14 +252,25 @@ impl Volume {
         // The limit is a part of the free space, so slow drives can keep a write waiting that is sure to fit.
         let is_queueing = bytes <= limit / 2
             && bytes <= self.unallocated_bytes(room).saturating_sub(ledger.promised_bytes())
-            && ledger.held_bytes + ledger.spent_bytes > ledger.headroom_bytes
+            && u128::from(ledger.promised_bytes()) > ledger.headroom_bytes
             && now - ledger.last_promise < MAX_STANDSTILL;
         let may_be_coming = bytes <= limit.max(self.unallocated_bytes(room))
             && now - ledger.last_promise < MAX_WAIT
             || self.are_deletions_freeing_room(asked);
         let is_fresh = matches!(ledger.supply, Supply::Known(_, at) if now - at < MAX_FIGURE_AGE);
-        let waits = !is_fresh || is_queueing || may_be_coming && now - asked < MAX_WAIT;
+        let waits = !is_fresh
+            || is_queueing
+            || self.may_be_withheld(room, bytes)
+            || may_be_coming && now - asked < MAX_WAIT;
         Err(if waits { self.wait_for_time() } else { Error::NoSpace.into() })
+    }
+
+    /// Whether these bytes may fit once the manager has stopped withholding room. That ends by itself, unless an owner never
+    /// commits.
+    fn may_be_withheld(&self, room: Room, bytes: u64) -> bool {
+        room.withheld_bytes > 0
+            && bytes <= self.unallocated_bytes(room).saturating_add(room.withheld_bytes)
+            && self.now.moment - self.room.last_without_withholding < MAX_STANDSTILL
     }
 
     /// Refuses to create a file for writing once the margin is running out too. A small file's only write is often made by
@@ -259,6 +306,10 @@ impl Volume {
             return Ok(max_headroom);
         }
         let RoomRequest { unsent_bytes, new_bytes, may_use_margin, may_wait } = request;
+        // A commit takes back the room of writes that were buffered while it was on its way, so an owner can have more
+        // than is held for it. But its word alone gets it no more than a request would.
+        let unsent_bytes =
+            unsent_bytes.min(self.room.owner(inode).held_bytes.saturating_add(self.free_room()));
         let earlier =
             self.room.replace_owner(inode, OwnersRoom { held_bytes: unsent_bytes, used_bytes: unsent_bytes });
         self.room.spend(earlier.held_bytes.saturating_sub(unsent_bytes));
@@ -310,12 +361,28 @@ impl Volume {
             .map_or(UNLIMITED, |room| self.room_limit(room).saturating_sub(self.room.promised_bytes()))
     }
 
-    /// What the volume's preallocations may add up to, or `None` if the manager does not say.
-    pub(super) fn preallocatable_bytes(&self) -> Attempt<Option<u64>> {
-        if matches!(self.room.supply, Supply::Awaited) {
-            return Err(self.wait_for_time());
+    /// Succeeds if the file may preallocate `bytes` more. Beyond the volume's own limit, that waits until the manager has
+    /// counted them, since another volume may be asking for the same space. `free_bytes` applies if no manager is asked.
+    pub(super) fn claim_preallocation(&mut self, inode: InodeId, bytes: u64, free_bytes: u64) -> Attempt {
+        let total = self.quota_ledger.preallocated_bytes().saturating_add(bytes);
+        self.room.wishes.remove(&inode);
+        let room = match self.room.supply {
+            Supply::Unlimited if total <= free_bytes => return Ok(()),
+            Supply::Unlimited => return Err(Error::NoSpace.into()),
+            Supply::Awaited => return Err(self.wait_for_time()),
+            Supply::Known(room, _) => room,
+        };
+        if total > room.available_bytes.saturating_sub(self.room.promised_bytes()) {
+            Err(if self.may_be_withheld(room, bytes) { self.wait_for_time() } else { Error::NoSpace.into() })
+        } else if bytes <= self.free_room() / 2 {
+            self.room.spend(bytes);
+            Ok(())
+        } else if room.preallocated_bytes.is_none_or(|counted| total <= counted) {
+            Ok(())
+        } else {
+            self.room.wishes.insert(inode, (bytes, self.now.moment));
+            Err(self.wait_for_time())
         }
-        Ok(self.room.room().map(|room| room.available_bytes.saturating_sub(self.room.promised_bytes())))
     }
 
     fn ample_room(&self) -> u64 {

@@ -202,7 +202,7 @@ impl Volume {
             Operation::Rename { parent, new_parent, .. } => is_held(parent) || is_held(new_parent),
             _ => false,
         };
-        if self.is_too_full_for_layouts() && adds_versions() { Err(Error::VolumeFull) } else { Ok(()) }
+        if self.is_too_full_for_versions() && adds_versions() { Err(Error::VolumeFull) } else { Ok(()) }
     }
 
     /// Preserves what `change` is about to replace, if a snapshot still sees the live value.

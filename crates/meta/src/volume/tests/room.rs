@@ -21,6 +21,7 @@ impl Rig {
             margin_bytes: free.min(MARGIN) / 2,
             available_bytes,
             age_ms: (LAG_TICKS as u32 * TICK).as_millis() as u32,
+            ..Room::default()
         };
         self.volume.set_supply(Supply::Known(room, self.now.moment));
     }
