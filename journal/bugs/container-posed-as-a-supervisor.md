@@ -1,6 +1,6 @@
 # Root in a container posed as a supervisor
 
-**Status:** partly fixed. **Kind:** security. **Area:** security.
+**Status:** fixed. **Kind:** security. **Area:** security.
 
 **How it showed.** `catena remount` reported success, and the mount still ran the old release.
 
@@ -10,11 +10,8 @@
 listener's user.
 
 **Fix.** The command looks first for the key of a process that holds the mount's `/dev/fuse`, and believes no success from a process whose key it has not
-sent. Before Linux 6.16, `/proc` does not say which mount such a descriptor serves, so there a container that is given `/dev/fuse` must be trusted.
+sent. Before Linux 6.16, `/proc` does not say which mount such a descriptor serves, so there the command prefers a process in its own PID and user namespaces.
 
 **Cost.** Before Linux 6.16, the command lists every process's descriptors once for each mount.
 
-**Still open.** On those kernels any `/dev/fuse` counts as evidence (`mount/src/supervisor/control.rs`). The command could also demand that the listener is in its own user and PID namespaces.
-
-**Test.** None for what is left, which needs a kernel before Linux 6.16.
-`test_root_in_a_container_cannot_answer_for_a_supervisor` in `testing/regressions/test_hostile_users.py`.
+**Test.** `test_root_in_a_container_cannot_answer_for_a_supervisor` in `testing/regressions/test_hostile_users.py`. One case hides what older kernels do not show.

@@ -1,6 +1,6 @@
 # A new manager forgets the preallocations of a volume that is down
 
-**Status:** open. **Kind:** broken promise. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** broken promise. **Area:** writes, locks and syncs.
 
 **How it showed.** 600 MiB were preallocated in volume 1, whose meta server then died with the manager. Volume 0 took all the space, and the preallocated range later gave `ENOSPC`.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The volumes' claims are only in the manager's memory (`manager/src/planner/room.rs`).
 
-**Fix.** None has been built. Store each volume's preallocated bytes with its lineage.
+**Fix.** From format level 6 the manager stores each volume's preallocated bytes, within a second of a change. Its successor counts them until the volume's leader reports.
 
-**Test.** `test_a_preallocation_outlives_a_restart_of_the_manager_while_its_volume_is_down` in `testing/regressions/test_room.py` is expected to fail.
+**Cost.** Up to one write to etcd each second, while preallocations change.
+
+**Test.** `test_a_preallocation_outlives_a_restart_of_the_manager_while_its_volume_is_down` in `testing/regressions/test_room.py`.

@@ -252,13 +252,15 @@ def in_a_container(function):
     return in_process(enter)
 
 
-@pytest.mark.parametrize("has_keys", [False, True])
-def test_root_in_a_container_cannot_answer_for_a_supervisor(lab, has_keys):
+@pytest.mark.parametrize("has_keys, has_fuse", [(False, False), (True, False), (True, True)])
+def test_root_in_a_container_cannot_answer_for_a_supervisor(lab, has_keys, has_fuse):
     lab.up(mounts=1)
     device, serving = lab.path(0).stat().st_dev, lab.pid("mount-0")
     is_listening = lab.scratch / "listening"
 
     def pose():
+        if has_fuse:
+            os.open("/dev/fuse", os.O_RDWR)
         # The command tries the sockets in the order of their names' hashes, so one of these comes first.
         listeners = selectors.DefaultSelector()
         for number in range(4096):
@@ -279,6 +281,15 @@ def test_root_in_a_container_cannot_answer_for_a_supervisor(lab, has_keys):
 
     in_a_container(pose)
     wait_until(is_listening.exists, "the container listens")
+    if has_fuse:
+        # Processes are searched in the order of their IDs, so the supervisor must be the younger.
+        os.kill(first := lab.supervisor("mount-0"), signal.SIGKILL)
+        [successor] = wait_until(
+            lambda: re.findall(r"process (\d+) is now the mount's supervisor", lab.log("mount-0")),
+            f"{first} is replaced",
+        )
+        # Before Linux 6.16, this directory does not say which mount a descriptor serves.
+        lab.run("mount", "-t", "tmpfs", "empty", f"/proc/{successor}/fdinfo")
     remount = lab.catena("remount", lab.path(0), check=False)
     expect(
         remount.status != 0 or lab.pid("mount-0") != serving, "the remount reports success, and did nothing"

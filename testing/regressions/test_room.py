@@ -81,7 +81,6 @@ def test_hosts_that_fill_a_shared_file_in_stripes_leave_other_writers_their_room
     expect(not any(lost), f"the logs lack {lost} bytes of writes that had returned")
 
 
-@known_issue("punch-writes-zeros-without-room")
 def test_a_punch_of_bytes_that_were_never_written_takes_no_space(lab: Lab) -> None:
     up(lab)
     file = create(lab.path(0, "sparse"))
@@ -136,7 +135,6 @@ def test_a_preallocated_chunk_keeps_its_room_after_a_small_write(lab: Lab) -> No
     expect_room(file, 512)
 
 
-@known_issue("manager-forgets-a-down-volumes-preallocations")
 def test_a_preallocation_outlives_a_restart_of_the_manager_while_its_volume_is_down(lab: Lab) -> None:
     up(lab, "--volumes=2")
     with open(reserved := lab.path(0, "volume-1/reserved"), "wb") as file:

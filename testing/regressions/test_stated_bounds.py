@@ -25,7 +25,6 @@ from harness.wire import Connection, Session, record
 FOLLOW_SIZE = 47
 
 
-@known_issue("open-listings-fill-the-mounts-memory")
 def test_a_users_unfinished_listings_take_little_of_the_mounts_memory(lab: Lab) -> None:
     lab.up(servers=1, mounts=1)
     for number in range(1100):
@@ -75,7 +74,6 @@ def test_a_guest_with_two_sessions_delays_an_append_only_once(lab: Lab) -> None:
     expect(append.outcome(25) == 3, f"after 25 s the append gives {append.outcome(0)!r}")
 
 
-@known_issue("remount-needs-only-one-capability")
 def test_root_cannot_remount_with_fewer_capabilities_than_the_supervisor(lab: Lab) -> None:
     lab.up(mounts=1)
     confined = "setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin"

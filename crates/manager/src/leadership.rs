@@ -278,6 +278,7 @@ pub fn encode(changes: &[Change]) -> Batch {
             Key::FormatLevel => FORMAT_LEVEL_KEY.into(),
             Key::Departures(id) => format!("{RECORDS}departures/{:x}", id.0),
             Key::Rollbacks(id) => format!("{RECORDS}rollbacks/{}", id.0),
+            Key::Preallocated(volume) => format!("{RECORDS}preallocated/{volume}"),
         };
         match &change.record {
             Some(record) => batch.put(key, postcard::to_stdvec(record).expect("records can be encoded")),

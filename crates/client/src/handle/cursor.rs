@@ -4,6 +4,8 @@
 //! A new name always gets a higher cookie than any before it, under any meta leader. A listing stops at the highest
 //! cookie that the directory had when it began, so it ends however fast names are added or renamed.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use catena_types::InodeId;
 use catena_wire::meta::{Entry, FIRST_COOKIE, Kind, Listing, Operation, Reply};
 
@@ -11,6 +13,13 @@ use crate::session::Session;
 use crate::{Error, Result};
 
 const PAGE_ENTRIES: u32 = 1024;
+/// Any user can leave listings open, so beyond this many bytes in all, pages are not kept between calls.
+const MAX_KEPT_BYTES: usize = 32 << 20;
+/// About what one call takes.
+const UNKEPT_PAGE_ENTRIES: u32 = 128;
+
+/// The memory of this process's pages.
+static PAGE_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// One name in a directory listing.
 #[derive(Clone, Copy, Debug)]
@@ -34,12 +43,23 @@ pub(crate) struct DirectoryCursor {
 struct Page {
     after: u64,
     listing: Listing,
+    bytes: usize,
+    /// Whether it may outlast the call that fetched it.
+    is_kept: bool,
+}
+
+impl Drop for Page {
+    fn drop(&mut self) {
+        PAGE_BYTES.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 impl Page {
     /// `last_cookie` is where the listing stops, unless this is its first page.
     fn fetch(session: &Session, directory: InodeId, after: u64, last_cookie: Option<u64>) -> Result<Self> {
-        let operation = Operation::List { directory, after, limit: PAGE_ENTRIES };
+        let is_kept = PAGE_BYTES.load(Relaxed) < MAX_KEPT_BYTES;
+        let limit = if is_kept { PAGE_ENTRIES } else { UNKEPT_PAGE_ENTRIES };
+        let operation = Operation::List { directory, after, limit };
         let Reply::Listing(mut listing) = session.call(operation)? else {
             return Err(Error::unexpected_reply());
         };
@@ -56,7 +76,9 @@ impl Page {
             cookie,
         });
         listing.entries.splice(..0, dots.into_iter().filter(|dot| dot.cookie > after));
-        Ok(Self { after, listing })
+        let bytes = listing.entries.iter().map(|entry| size_of::<Entry>() + entry.name.len()).sum();
+        PAGE_BYTES.fetch_add(bytes, Relaxed);
+        Ok(Self { after, listing, bytes, is_kept })
     }
 
     /// `None` if the entries after `offset` are not in this page.
@@ -78,6 +100,18 @@ impl DirectoryCursor {
 
     /// As [`Client::readdir`](crate::Client::readdir).
     pub fn read(
+        &mut self,
+        session: &Session,
+        directory: InodeId,
+        offset: u64,
+        accept: impl FnMut(DirectoryEntry<'_>) -> bool,
+    ) -> Result<()> {
+        let outcome = self.read_pages(session, directory, offset, accept);
+        self.page.take_if(|page| !page.is_kept);
+        outcome
+    }
+
+    fn read_pages(
         &mut self,
         session: &Session,
         directory: InodeId,

@@ -187,6 +187,19 @@ impl Core {
         Ok(())
     }
 
+    /// A hole inside a chunk is written as zeros, and asks for no room. So it must not reach beyond the stored bytes. If
+    /// they cannot be read, all of the piece is overwritten.
+    fn without_trailing_zeros(&self, chunk: StoredChunk, piece: Piece) -> Piece {
+        let mut bytes = vec![0; piece.length as usize];
+        match self.io.fetch(&[(piece, Some(chunk))], &mut bytes) {
+            Ok(()) => Piece {
+                length: bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last as u32 + 1),
+                ..piece
+            },
+            Err(_) => piece,
+        }
+    }
+
     fn zero_drained_range(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
@@ -218,6 +231,13 @@ impl Core {
                 return self.punch_frozen(inode, state, epoch, chunk, patch);
             }
             Guard::unlocked(state, || {
+                let (patch, payload) = match patch.length {
+                    0 => (patch, payload),
+                    _ => match self.without_trailing_zeros(chunk, piece) {
+                        Piece { length: 0, .. } => return Ok(()),
+                        piece => zeros(piece, false),
+                    },
+                };
                 self.io.interruptibly(|deadline| self.io.patch(chunk, epoch, patch, &payload, deadline))
             })
         };

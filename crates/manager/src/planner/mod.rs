@@ -374,6 +374,7 @@ impl Planner {
         if self.now >= self.next_maintenance {
             self.next_maintenance = self.now + Duration::from_secs(1);
             self.maintain(&mut batch);
+            self.record_preallocations(&mut batch);
         }
         self.begin_era(&mut batch);
 
@@ -422,6 +423,7 @@ impl Planner {
             Record::FormatLevel(level) => self.upgrade.level = level,
             Record::Departures(target, departures) => _ = self.departures.insert(target, departures),
             Record::Rollbacks(chain, rollbacks) => _ = self.rollbacks.insert(chain, rollbacks),
+            Record::Preallocated(volume, bytes) => self.claims.apply_stored(volume, bytes, self.now),
             Record::Chain(record) => {
                 self.fleet.publish(self.table.get(record.id).map(|entry| &entry.record), &record);
                 self.watched.insert(record.id);

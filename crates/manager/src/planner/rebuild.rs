@@ -71,6 +71,8 @@ impl TableRebuild {
                 Record::Rollbacks(chain, rollbacks) => _ = rebuild.rollbacks.insert(chain, rollbacks),
                 // The drive may have gone back in time since the backup.
                 Record::Departures(..) => {}
+                // Each volume's leader reports its own.
+                Record::Preallocated(..) => {}
             }
         }
         rebuild.discard_tokens_of_unproven(&holders);

@@ -29,6 +29,7 @@ pub enum Key {
     Departures(TargetId),
     Rollbacks(ChainId),
     ForgottenVolumes,
+    Preallocated(u16),
 }
 
 /// One entry in the manager's store. This is a stored format: a new layout must be a new variant, added at
@@ -50,6 +51,8 @@ pub enum Record {
     Rollbacks(ChainId, Rollbacks),
     /// Their lineages stay on record. Needs `Feature::ForgottenVolumes`.
     ForgottenVolumes(BTreeSet<u32>),
+    /// The bytes that `fallocate` has set aside in a volume. Needs `Feature::StoredClaims`.
+    Preallocated(u16, u64),
 }
 
 impl Record {
@@ -68,6 +71,7 @@ impl Record {
             Self::Departures(target, _) => Key::Departures(*target),
             Self::Rollbacks(chain, _) => Key::Rollbacks(*chain),
             Self::ForgottenVolumes(_) => Key::ForgottenVolumes,
+            Self::Preallocated(volume, _) => Key::Preallocated(*volume),
         }
     }
 }
@@ -93,7 +97,8 @@ pub fn first_misfit(records: &[Record]) -> Option<Key> {
             | Record::LineageId(_)
             | Record::Volume(..)
             | Record::FormatLevel(_)
-            | Record::ForgottenVolumes(_) => true,
+            | Record::ForgottenVolumes(_)
+            | Record::Preallocated(..) => true,
         };
         !(fits && keys.insert(record.key()))
     });

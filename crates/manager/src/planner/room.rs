@@ -1,4 +1,4 @@
-//! Shares the cluster's free space among the volumes' leaders, as [`catena_wire::room`] describes. Nothing here is durable.
+//! Shares the cluster's free space among the volumes' leaders, as [`catena_wire::room`] describes. Only their preallocations are stored.
 //!
 //! Invariant: no answer takes the sum of the volumes' limits above a third of the free space. Clients choose their chains
 //! freely, and with three copies even the worst choices place a third of what the best would. Ordinary choices leave the
@@ -7,12 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catena_types::Moment;
 use catena_types::sabotage::Bug;
+use catena_types::{Feature, Moment};
 use catena_wire::manager::{Response, Space};
 use catena_wire::room::{Room, RoomClaim};
 
-use super::Planner;
+use super::record::Record;
+use super::{Batch, Planner};
 
 /// A leader that has been silent for this long is taken to have no promises left. Its preallocations still count.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(30);
@@ -30,9 +31,19 @@ pub(super) struct Claims {
     latest: BTreeMap<u16, (RoomClaim, Moment)>,
     /// The most that failed leaders can have promised without their successors knowing.
     unknown_bytes: u64,
+    /// Each volume's preallocated bytes, as the store has them.
+    stored: BTreeMap<u16, u64>,
 }
 
 impl Claims {
+    /// The stored figure stands for a volume's claim until its leader has made one.
+    pub fn apply_stored(&mut self, volume: u16, preallocated_bytes: u64, now: Moment) {
+        self.stored.insert(volume, preallocated_bytes);
+        self.latest
+            .entry(volume)
+            .or_insert((RoomClaim { volume, preallocated_bytes, ..RoomClaim::default() }, now));
+    }
+
     fn sum(&self, of: impl Fn(&RoomClaim) -> u64) -> u64 {
         self.latest.values().map(|(claim, _)| of(claim)).fold(0, u64::saturating_add)
     }
@@ -95,6 +106,15 @@ impl Planner {
             withheld_bytes,
             preallocated_bytes: Some(claim.preallocated_bytes),
         })
+    }
+
+    pub(super) fn record_preallocations(&self, batch: &mut Batch) {
+        for (&volume, (claim, _)) in &self.claims.latest {
+            let is_stored = self.claims.stored.get(&volume).copied().unwrap_or(0) == claim.preallocated_bytes;
+            if !is_stored && self.upgrade.level.allows(Feature::StoredClaims) && !batch.is_full() {
+                batch.put(Record::Preallocated(volume, claim.preallocated_bytes));
+            }
+        }
     }
 
     /// The space as `df` and the status show it.

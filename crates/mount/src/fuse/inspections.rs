@@ -10,6 +10,7 @@
 
 use std::cell::Cell;
 use std::fs::File;
+use std::os::fd::{AsRawFd, FromRawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -20,9 +21,11 @@ use super::caller;
 use super::deadline::with_extensible_deadline;
 
 const PER_USER: Limits = Limits { unfinished: 512, prolonged: 256, overdue: 8 };
-/// One person can have many user IDs. Half of the mount's threads stay free even then, and no more than a third of the
-/// kernel's places for background requests are taken for over a second.
+/// However many users there are, about half of the mount's threads stay free, and no more than a third of the kernel's
+/// places for background requests are taken for over a second.
 const IN_ALL: Limits = Limits { unfinished: 2048, prolonged: 512, overdue: 256 };
+/// What each user may have even beyond [`IN_ALL`], so that others cannot keep her from being inspected.
+const GUARANTEED: usize = 8;
 /// A thread that waits for a core can hold the lock on its process's memory. That looks like a page that never arrives,
 /// so an inspection may stay blocked for this long while such a thread exists.
 const MAX_SECONDS_BEHIND_SIBLINGS: u32 = 10;
@@ -77,7 +80,7 @@ impl Inspections {
         request: InHeader,
         inspect: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        let inspection = self.begin(request.uid)?;
+        let inspection = self.begin(person_of(request))?;
         let (unfinished, mut seconds_blocked) = (inspection.clone(), 0);
         let extend = |was_woken| {
             seconds_blocked = if was_woken { 0 } else { seconds_blocked + 1 };
@@ -109,7 +112,7 @@ impl Inspections {
         };
         let inspection = (0..MAX_TRIES)
             .take_while(|&tries| tries == 0 || may_retry())
-            .find_map(|_| self.begin(request.uid))?;
+            .find_map(|_| self.begin(person_of(request)))?;
         let unfinished = inspection.clone();
         let outcome = with_extensible_deadline(
             move || (work(), drop(unfinished)).0,
@@ -148,8 +151,32 @@ fn has_room(
     counts: fn(&Inspection) -> bool,
 ) -> bool {
     let counted = all.iter().filter_map(Weak::upgrade).filter(|it| counts(it));
-    counted.clone().filter(|it| it.user == user).count() < limit(PER_USER)
-        && (user == 0 || counted.count() < limit(IN_ALL))
+    let own = counted.clone().filter(|it| it.user == user).count();
+    own < limit(PER_USER) && (user == 0 || own < GUARANTEED || counted.count() < limit(IN_ALL))
+}
+
+/// The user whom a request counts against. One person can have thousands of subordinate IDs, but only within user
+/// namespaces that she has made. Root's namespaces hold other people's containers.
+fn person_of(request: InHeader) -> u32 {
+    let owner = (request.uid != 0).then(|| owner_of_outermost_namespace(request.pid)).flatten();
+    owner.filter(|&owner| owner != 0).unwrap_or(request.uid)
+}
+
+/// `None` if the thread is in the mount's own user namespace, or cannot be seen.
+fn owner_of_outermost_namespace(thread: u32) -> Option<u32> {
+    let parent = |namespace: &File| {
+        // SAFETY: the request takes no argument, and returns a new descriptor.
+        unsafe {
+            let parent = libc::ioctl(namespace.as_raw_fd(), libc::NS_GET_PARENT);
+            (parent >= 0).then(|| File::from_raw_fd(parent))
+        }
+    };
+    let own = File::open(format!("/proc/{thread}/ns/user")).ok();
+    let outermost = Vec::from_iter(std::iter::successors(own, parent)).into_iter().nth_back(1)?;
+    let mut owner: libc::uid_t = 0;
+    // SAFETY: the kernel writes one user ID.
+    let status = unsafe { libc::ioctl(outermost.as_raw_fd(), libc::NS_GET_OWNER_UID, &raw mut owner) };
+    (status == 0).then_some(owner)
 }
 
 #[cfg(test)]
@@ -176,6 +203,36 @@ mod tests {
             assert_eq!(begun.iter().filter(|it| inspections.prolong(it)).count(), PER_USER.prolonged);
         }
         assert!(inspections.prolong(&inspections.begin(2).unwrap()));
+    }
+
+    #[test]
+    fn a_user_is_inspected_however_many_inspections_of_others_hang() {
+        let inspections = Inspections::default();
+        let users = (1..=4).flat_map(|user| std::iter::repeat_n(user, PER_USER.unfinished));
+        let hung = Vec::from_iter(users.map(|user| inspections.begin(user).unwrap()));
+        hung.iter().for_each(|it| it.is_prolonged.store(true, Relaxed));
+        hung.iter().for_each(|it| it.is_overdue.store(true, Relaxed));
+        assert!(inspections.begin(1).is_none());
+        assert!(inspections.prolong(&inspections.begin(5).unwrap()));
+    }
+
+    #[test]
+    fn a_subordinate_id_counts_as_the_owner_of_its_namespace() {
+        use std::io::Read;
+        use std::os::unix::process::CommandExt;
+        use std::process::{Command, Stdio};
+
+        let owner = Some(rustix::process::geteuid().as_raw()).filter(|&user| user != 0).unwrap_or(5001);
+        let mut command = Command::new("unshare");
+        command.args(["-Ur", "unshare", "-U", "sh", "-c", "echo && read line"]).uid(owner);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        if child.stdout.take().unwrap().read_exact(&mut [0]).is_ok() {
+            assert_eq!(person_of(InHeader { pid: child.id(), ..request_of(100_007) }), owner);
+        } else {
+            eprintln!("skipped: this host allows no user namespaces");
+        }
+        assert_eq!(person_of(InHeader { pid: std::process::id(), ..request_of(7) }), 7);
+        child.wait().unwrap();
     }
 
     #[test]

@@ -30,7 +30,8 @@ use rustix::fs::{
 use rustix::io::Errno;
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
-use rustix::process::geteuid;
+use rustix::process::{Pid, geteuid};
+use rustix::thread::capabilities;
 use serde::{Deserialize, Serialize};
 
 use super::process::is_readable;
@@ -74,13 +75,15 @@ impl Listener {
     pub fn accept(&self) -> Option<(Caller, Remount)> {
         for _ in 0..MAX_WAITING_CALLERS {
             let caller = Caller(Channel(net::accept_with(&self.socket, SocketFlags::CLOEXEC).ok()?));
-            let user = catena_wire::unix_peer(&caller.0).ok()?.uid;
-            if user != 0 && user != geteuid().as_raw() {
+            let peer = catena_wire::unix_peer(&caller.0).ok()?;
+            if peer.uid != 0 && peer.uid != geteuid().as_raw() {
                 caller.answer(&Err(anyhow!("only root and the mount's owner may remount it")));
             } else if is_readable(&caller.0, REQUEST_TIMEOUT)
                 && let Ok((request, descriptors)) = caller.0.receive()
             {
-                if descriptors.iter().any(|descriptor| self.is_key(descriptor)) {
+                if descriptors.iter().any(|descriptor| self.is_key(descriptor))
+                    && has_our_capabilities(peer.pid)
+                {
                     return Some((caller, request));
                 }
                 caller.answer(&Err(anyhow!(
@@ -112,6 +115,8 @@ impl Caller {
 enum Evidence {
     /// It has the mount's `/dev/fuse`, which Linux shows from 6.16 on.
     ThisDevice,
+    /// It has `/dev/fuse` open, and is in the caller's PID and user namespaces.
+    SomeDeviceHere,
     /// It has `/dev/fuse` open, which containers normally cannot.
     SomeDevice,
     None,
@@ -191,10 +196,11 @@ impl RunningMount {
     /// waits only briefly for the request. Without a key, the supervisor still gives its reason for refusing.
     fn connect(&self, limit: Duration) -> Result<Option<(Channel, Option<OwnedFd>)>> {
         let (listeners, deadline) = (self.listeners()?, Instant::now() + limit);
-        let with_keys = [Evidence::ThisDevice, Evidence::SomeDevice, Evidence::None]
-            .into_iter()
-            .flat_map(|evidence| self.keys(&listeners, evidence))
-            .map(|(name, key)| (name, Some(key)));
+        let with_keys =
+            [Evidence::ThisDevice, Evidence::SomeDeviceHere, Evidence::SomeDevice, Evidence::None]
+                .into_iter()
+                .flat_map(|evidence| self.keys(&listeners, evidence))
+                .map(|(name, key)| (name, Some(key)));
         for (name, key) in with_keys.chain(listeners.iter().map(|(name, _)| (name.clone(), None))) {
             // Any user can fill the socket's queue, so this waits for a place in it.
             let (socket, left) =
@@ -269,6 +275,7 @@ impl RunningMount {
         // The descriptor may be another by now, which can take for ever to describe.
         match with_deadline(move || devices.iter().any(names_this_mount)) {
             Some(true) => Evidence::ThisDevice,
+            _ if shares_namespaces(process) => Evidence::SomeDeviceHere,
             _ => Evidence::SomeDevice,
         }
     }
@@ -301,6 +308,22 @@ impl RunningMount {
 
 fn entries(directory: PathBuf) -> impl Iterator<Item = PathBuf> {
     fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// `CAP_SYS_PTRACE` alone would open the key. A caller that has no ID here, and yet sees this process, is in an outer PID
+/// namespace, and so on the host of this container.
+fn has_our_capabilities(caller: libc::pid_t) -> bool {
+    let permitted = |process| capabilities(process).map(|sets| sets.permitted);
+    Pid::from_raw(caller).is_none_or(|caller| {
+        matches!((permitted(Some(caller)), permitted(None)), (Ok(theirs), Ok(ours)) if theirs.contains(ours))
+    })
+}
+
+fn shares_namespaces(process: &Path) -> bool {
+    ["ns/pid", "ns/user"].into_iter().all(|kind| {
+        let [theirs, ours] = [process, Path::new("/proc/self")].map(|it| fs::read_link(it.join(kind)).ok());
+        theirs == ours
+    })
 }
 
 fn is_fuse_device(link: &Path) -> bool {

@@ -30,6 +30,11 @@ pub const LARGE_FRAME_BYTES: usize = 64 << 10;
 pub const LARGE_FRAME_BUDGET_BYTES: usize = 256 << 20;
 /// The unsent replies that a connection with limited credentials may have without drawing on their budget.
 const OWN_REPLY_BYTES: usize = 256 << 10;
+/// What a call in progress counts as, besides its request: its task, and what its handler keeps.
+const CALL_BYTES: usize = 4 << 10;
+/// The calls in progress that a connection with limited credentials may have without drawing on their budget. So a host can
+/// renew its leases whatever others with the same credentials do.
+const OWN_CALL_BYTES: usize = 8 * CALL_BYTES;
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(20);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -37,15 +42,20 @@ pub struct Dispatcher<S, H> {
     handler: Arc<H>,
     budget: Arc<FrameBudget>,
     reply_budget: Arc<FrameBudget>,
+    call_budget: Arc<FrameBudget>,
     service: PhantomData<S>,
 }
 
 impl<S, H> Clone for Dispatcher<S, H> {
     fn clone(&self) -> Self {
-        let (budget, reply_budget) = (self.budget.clone(), self.reply_budget.clone());
-        Self { handler: self.handler.clone(), budget, reply_budget, service: PhantomData }
+        let [budget, reply_budget, call_budget] =
+            [&self.budget, &self.reply_budget, &self.call_budget].map(Arc::clone);
+        Self { handler: self.handler.clone(), budget, reply_budget, call_budget, service: PhantomData }
     }
 }
+
+/// A call's place among its connection's calls, and its memory.
+type CallPermit = (OwnedSemaphorePermit, FramePermit);
 
 struct Body {
     bytes: Vec<u8>,
@@ -64,8 +74,7 @@ struct Replies {
 impl Replies {
     async fn send(&self, peer: &Peer, frame: Frame) {
         let Some(id) = peer.limited_id() else { return self.outbox.push(frame).await };
-        let own = self.own.clone().try_acquire_many_owned(frame.cost()).map(|own| [Some(own), None]);
-        match own.ok().or_else(|| self.budget.try_take(id, frame.cost() as usize)) {
+        match self.budget.try_take(&self.own, id, frame.cost() as usize) {
             Some(permit) => self.outbox.push(frame.holding(permit)).await,
             None => {
                 warn_at_intervals(&format_args!("credentials {id} have too many unread replies"));
@@ -78,7 +87,13 @@ impl Replies {
 impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
     pub fn new(handler: Arc<H>) -> Self {
         let budget = || FrameBudget::new(LARGE_FRAME_BUDGET_BYTES.max(S::MAX_FRAME_BYTES)).into();
-        Self { handler, budget: budget(), reply_budget: budget(), service: PhantomData }
+        Self {
+            handler,
+            budget: budget(),
+            reply_budget: budget(),
+            call_budget: budget(),
+            service: PhantomData,
+        }
     }
 
     pub async fn serve(self, stream: Stream, peer: Peer) {
@@ -100,7 +115,15 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
     }
 
     async fn read(&self, mut stream: ReadHalf<Stream>, peer: Peer, replies: &Arc<Replies>) -> io::Result<()> {
-        let (permits, outbox) = (Arc::new(Semaphore::new(MAX_CALLS)), &replies.outbox);
+        let ([calls, own], outbox) =
+            ([MAX_CALLS, OWN_CALL_BYTES].map(Semaphore::new).map(Arc::new), &replies.outbox);
+        let admit = |length: usize| -> Option<CallPermit> {
+            let call = calls.clone().try_acquire_owned().ok()?;
+            // A large frame has drawn on another budget.
+            let bytes = CALL_BYTES + if length <= LARGE_FRAME_BYTES { length } else { 0 };
+            let Some(id) = peer.limited_id() else { return Some((call, FramePermit::default())) };
+            Some((call, self.call_budget.try_take(&own, id, bytes)?))
+        };
         loop {
             let header = FrameHeader::read(&mut stream, S::MAX_FRAME_BYTES).await?;
             let body = self.read_body(&mut stream, &peer, header.length, outbox).await?;
@@ -111,14 +134,14 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
                         self.handler.message(peer, message);
                     }
                 }
-                Kind::Request => match permits.clone().try_acquire_owned() {
-                    Ok(permit) => match decode_if_supported(&body.bytes, &peer)? {
+                Kind::Request => match admit(header.length) {
+                    Some(permit) => match decode_if_supported(&body.bytes, &peer)? {
                         Some(request) => {
                             self.start_call(peer, header.call, request, body.budget, permit, replies.clone())
                         }
                         None => outbox.push(Frame::new(Kind::Unsupported, header.call, &())).await,
                     },
-                    Err(_) => outbox.push(Frame::new(Kind::Busy, header.call, &())).await,
+                    None => outbox.push(Frame::new(Kind::Busy, header.call, &())).await,
                 },
                 kind => return Err(malformed(format!("a caller sent a {kind:?} frame"))),
             }
@@ -159,7 +182,7 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
         call: u64,
         request: S::Request,
         budget: FramePermit,
-        permit: OwnedSemaphorePermit,
+        permit: CallPermit,
         replies: Arc<Replies>,
     ) {
         let handler = self.handler.clone();

@@ -42,9 +42,12 @@ impl FrameBudget {
         }
     }
 
-    /// For a reply, which takes its memory already and so cannot wait.
-    pub fn try_take(&self, id: CredentialsId, length: usize) -> Option<FramePermit> {
+    /// For what takes its memory already, and so cannot wait. The connection's `own` memory is used first.
+    pub fn try_take(&self, own: &Arc<Semaphore>, id: CredentialsId, length: usize) -> Option<FramePermit> {
         let take = |budget: Arc<Semaphore>| budget.try_acquire_many_owned(length as u32).ok();
+        if let Some(own) = take(own.clone()) {
+            return Some([Some(own), None]);
+        }
         Some([Some(take(self.budget_of(id))?), Some(take(self.all_limited.clone())?)])
     }
 

@@ -177,8 +177,7 @@ fn bad_frames_end_only_their_own_connection() {
     assert_eq!(runtime().block_on(waiting).unwrap(), Ok(Answer::Released));
 }
 
-#[test]
-fn a_limited_client_that_reads_no_replies_loses_its_connection_and_gets_its_budget_back() {
+fn cluster_with_limited_client() -> (Cluster, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
     let (scope, path) =
         (Scope { read: Volumes::All, write: Volumes::NONE }, directory.path().join("limited"));
@@ -186,7 +185,44 @@ fn a_limited_client_that_reads_no_replies_loses_its_connection_and_gets_its_budg
     authority.issue_within(scope, Expiry::after(DAY), &path).unwrap();
     let [server, client] = [Role::Server.file_in(directory.path()), path]
         .map(|path| Endpoint::new(Credentials::load(&path).unwrap()));
-    let cluster = Cluster { server, client };
+    (Cluster { server, client }, directory)
+}
+
+#[test]
+fn a_limited_clients_calls_in_progress_are_bounded_however_many_connections_it_has() {
+    const CONNECTIONS: usize = 80;
+    const PING: u8 = 5;
+    const PONG: u8 = 6;
+    let (cluster, _directory) = cluster_with_limited_client();
+    let (server, node) = cluster.start();
+    let frame =
+        |kind: u8, body: Vec<u8>| [&(body.len() as u32).to_le_bytes()[..], &[kind], &[0; 8], &body].concat();
+    let calls = frame(0, encoding::encode(&Ask::WaitForRelease)).repeat(MAX_CALLS);
+    let (mut streams, mut refused) = (Vec::new(), 0);
+    runtime().block_on(async {
+        for _ in 0..CONNECTIONS {
+            let purpose = Purpose::Control { service: Echo::NAME.into() };
+            let mut stream = dial(&cluster.client, server.address(), purpose).await.unwrap().stream;
+            stream.write_all(&[calls.clone(), frame(PING, Vec::new())].concat()).await.unwrap();
+            stream.flush().await.unwrap();
+            let mut header = [0; 13];
+            while stream.read_exact(&mut header).await.map(|_| header[4] != PONG).unwrap() {
+                stream.read_exact(&mut vec![0; header[0].into()]).await.unwrap();
+                refused += 1;
+            }
+            streams.push(stream);
+        }
+    });
+    let admitted = CONNECTIONS * MAX_CALLS - refused;
+    assert_eq!(admitted, (256 << 20) / (4 << 10) + 8 * CONNECTIONS);
+    eventually(|| node.waiting.load(SeqCst) == admitted);
+    cluster.assert_serves(server.address());
+    node.release.send_replace(true);
+}
+
+#[test]
+fn a_limited_client_that_reads_no_replies_loses_its_connection_and_gets_its_budget_back() {
+    let (cluster, _directory) = cluster_with_limited_client();
     let (server, _) = cluster.start();
     let large = Ask::Repeat("x".repeat(1000), 1000);
     let body = encoding::encode(&large);
