@@ -1,12 +1,11 @@
 """A drive is the same drive in another server."""
 
-from harness import expect, known_issue, wait_until, write_file
+from harness import expect, wait_until, write_file
 from harness.index import SECTOR, IndexFile
 from harness.lab import Lab
 from test_changed_hardware import exchange_drives
 
 
-@known_issue("moved-damaged-drive-is-not-recognised")
 def test_a_drive_that_is_damaged_in_a_move_is_refilled(lab: Lab) -> None:
     lab.up(cache_mib=0)
     write_file(lab.path(0, "file"), b"data")

@@ -35,6 +35,8 @@ pub(super) struct Fleet {
     pub targets: BTreeMap<TargetId, Target>,
     /// The keys of `targets`, to draw samples from.
     pub target_list: Vec<TargetId>,
+    /// The server that last reported each damaged drive. A drive that cannot be opened is not recorded at its new server.
+    pub damaged_at: BTreeMap<TargetId, ServerId>,
     /// The size at which each chain was added to `Usage::repair_bytes`, so that the same amount is subtracted
     /// later.
     counted_sizes: BTreeMap<ChainId, u64>,
@@ -247,6 +249,7 @@ impl Fleet {
             by_name: BTreeMap::new(),
             targets: BTreeMap::new(),
             target_list: Vec::new(),
+            damaged_at: BTreeMap::new(),
             counted_sizes: BTreeMap::new(),
             lease,
             now,
@@ -336,7 +339,7 @@ impl Fleet {
     }
 
     fn damaged_bay(&self, target: &Target) -> Option<&BayInfo> {
-        let mut bays = self.servers[&target.record.server].unusable.iter();
+        let mut bays = self.servers.get(self.damaged_at.get(&target.record.id)?)?.unusable.iter();
         bays.find(|bay| bay.damaged == Some(target.record.id)).filter(|_| !self.is_up(target))
     }
 

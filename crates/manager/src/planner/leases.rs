@@ -62,9 +62,13 @@ impl Planner {
     }
 
     pub(super) fn absorb(&mut self, id: ServerId, heartbeat: &Heartbeat) {
-        let known = &self.fleet.servers[&id].unusable;
-        if heartbeat.unusable.iter().any(|bay| bay.damaged.is_some() && !known.contains(bay)) {
-            self.watch_server(id);
+        for bay in &heartbeat.unusable {
+            let Some(target) = bay.damaged.and_then(|it| self.fleet.targets.get(&it)) else { continue };
+            let recorded_at = target.record.server;
+            self.fleet.damaged_at.insert(target.record.id, id);
+            if !self.fleet.servers[&id].unusable.contains(bay) {
+                self.watch_server(recorded_at);
+            }
         }
         let server = self.fleet.server_mut(id);
         server.unusable.clone_from(&heartbeat.unusable);
