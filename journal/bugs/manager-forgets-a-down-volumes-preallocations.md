@@ -8,8 +8,8 @@
 
 **Cause.** The volumes' claims are only in the manager's memory (`manager/src/planner/room.rs`).
 
-**Fix.** From format level 6 the manager stores each volume's preallocated bytes, within a second of a change. Its successor counts them until the volume's leader reports.
+**Fix.** From format level 6 the manager stores each volume's preallocated bytes, and a large `fallocate` waits for that. Its successor counts them until the volume's leader reports.
 
-**Cost.** Up to one write to etcd each second, while preallocations change.
+**Cost.** Up to ten writes to etcd each second for a volume whose preallocations grow.
 
 **Test.** `test_a_preallocation_outlives_a_restart_of_the_manager_while_its_volume_is_down` in `testing/regressions/test_room.py`.

@@ -361,6 +361,7 @@ impl Planner {
         self.admit_registrations(&mut batch);
         self.record_orders(&mut batch);
         self.record_volumes(&mut batch);
+        self.record_preallocations(&mut batch);
         self.record_format_level(&mut batch);
         self.review_awaited(&mut batch);
         self.review_watched(&mut batch);
@@ -374,7 +375,6 @@ impl Planner {
         if self.now >= self.next_maintenance {
             self.next_maintenance = self.now + Duration::from_secs(1);
             self.maintain(&mut batch);
-            self.record_preallocations(&mut batch);
         }
         self.begin_era(&mut batch);
 

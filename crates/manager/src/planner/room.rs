@@ -44,6 +44,10 @@ impl Claims {
             .or_insert((RoomClaim { volume, preallocated_bytes, ..RoomClaim::default() }, now));
     }
 
+    fn stored_bytes(&self, volume: u16) -> u64 {
+        self.stored.get(&volume).copied().unwrap_or(0)
+    }
+
     fn sum(&self, of: impl Fn(&RoomClaim) -> u64) -> u64 {
         self.latest.values().map(|(claim, _)| of(claim)).fold(0, u64::saturating_add)
     }
@@ -104,14 +108,19 @@ impl Planner {
             available_bytes: taken.into_iter().fold(free, u64::saturating_sub),
             age_ms: age.as_millis() as u32,
             withheld_bytes,
-            preallocated_bytes: Some(claim.preallocated_bytes),
+            preallocated_bytes: Some(match self.upgrade.level.allows(Feature::StoredClaims) {
+                true => claim.preallocated_bytes.min(self.claims.stored_bytes(claim.volume)),
+                false => claim.preallocated_bytes,
+            }),
         })
     }
 
+    /// A call may be waiting for a rise. Every write lowers the figure, so that is stored only now and then.
     pub(super) fn record_preallocations(&self, batch: &mut Batch) {
         for (&volume, (claim, _)) in &self.claims.latest {
-            let is_stored = self.claims.stored.get(&volume).copied().unwrap_or(0) == claim.preallocated_bytes;
-            if !is_stored && self.upgrade.level.allows(Feature::StoredClaims) && !batch.is_full() {
+            let (bytes, stored) = (claim.preallocated_bytes, self.claims.stored_bytes(volume));
+            let is_due = bytes > stored || bytes < stored && self.now >= self.next_maintenance;
+            if is_due && self.upgrade.level.allows(Feature::StoredClaims) && !batch.is_full() {
                 batch.put(Record::Preallocated(volume, claim.preallocated_bytes));
             }
         }
