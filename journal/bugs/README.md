@@ -24,11 +24,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
 | [`restore table` misses writes made after `min-copies` was lowered](table-restore-assumes-the-old-min-copies.md) | wrong answer |
-| [One client can claim every volume's room](client-can-claim-all-the-room.md) | security |
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
-| [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
-| [A user's unfinished listings fill a mount's memory](open-listings-fill-the-mounts-memory.md) | security |
-| [Root with fewer capabilities than the supervisor can run `catena remount`](remount-needs-only-one-capability.md) | security |
 | [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
@@ -38,7 +34,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
 | [`mmap` on a mount deadlocks with the same process's Python client](mmap-deadlocks-with-the-package.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
-| [Chains wait for a damaged drive that has moved to another server](moved-damaged-drive-is-not-recognised.md) | hang or crash |
 | [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
@@ -46,35 +41,26 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Creating a file gives `ENOSPC` although small writes would fit](create-is-refused-after-space-was-freed.md) | broken promise |
 | [A dead host keeps the space of a file that it had closed](dead-host-keeps-a-closed-files-space.md) | broken promise |
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
-| [A dead host's slices keep their room](dead-hosts-slices-keep-their-room.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A corrupt staged write is dropped with no alert](dropped-orphan-raises-no-alert.md) | broken promise |
 | [A snapshot from before a loss is in doubt](early-snapshot-is-needlessly-in-doubt.md) | broken promise |
-| [A meta failover forgets the promised room](failover-forgets-promised-room.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [`fsck` misses a snapshot's file that has lost its end](fsck-misses-a-lost-end-in-a-snapshot.md) | broken promise |
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
-| [A new manager forgets the preallocations of a volume that is down](manager-forgets-a-down-volumes-preallocations.md) | broken promise |
 | [A chunk that meta is creating escapes a doubt](new-chunk-escapes-a-doubt.md) | broken promise |
 | [A file's new owner is refused through a descriptor from before the `chown`](new-owner-is-refused-through-an-old-descriptor.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
-| [One volume's share of the room gives the others `ENOSPC`](other-volumes-claims-give-enospc.md) | broken promise |
 | [Just after a failover, an owner buffers writes although another host has the file open for writing](owner-buffers-before-a-writer-has-rejoined.md) | broken promise |
-| [Punching whole chunks needs room, if the file was ever in a snapshot](punch-of-frozen-chunks-needs-room.md) | broken promise |
-| [A punch writes zeros, and asks for no room](punch-writes-zeros-without-room.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A second restore from one backup puts unchanged files in doubt](repeated-restore-puts-unchanged-files-in-doubt.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
-| [Writes to a shared file take the room that was promised to other writers](shared-writes-take-promised-room.md) | broken promise |
 | [One small write ends a chunk's preallocation](small-write-ends-a-preallocation.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
-| [A snapshot takes a volume so far past its limit on records that writes fail](snapshot-takes-a-volume-past-its-records.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
 | [A truncated file is needlessly in doubt](truncated-file-is-needlessly-in-doubt.md) | broken promise |
 | [Files give `EIO` after two drives have lost writes, although the third has them all](two-old-copies-put-a-current-one-in-doubt.md) | broken promise |
-| [Two volumes preallocate the same room](two-volumes-preallocate-the-same-room.md) | broken promise |
 
 ## Partly fixed
 
@@ -102,8 +88,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
 | [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
 | [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
-| [Root in a container posed as a supervisor](container-posed-as-a-supervisor.md) | security |
-| [An ordinary user hung the mount for everyone](users-memory-hung-the-mount.md) | security |
+| [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
 | [On Linux 6.12, `execve` and its asynchronous read waited for each other](execve-and-its-read-waited-for-each-other.md) | hang |
 | [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
@@ -399,7 +384,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A writer was not told of a restore](writer-was-not-told-of-a-restore.md) | wrong answer |
 | [`tar --sparse` on another host archived zeros](written-file-shows-no-blocks.md) | wrong answer |
 | [After a `ZERO_RANGE` that grows a sparse file, its host reports too few blocks](zero-range-leaves-a-low-block-count.md) | wrong answer |
+| [One client can claim every volume's room](client-can-claim-all-the-room.md) | security |
 | [A client that uses up a server's descriptors cannot be revoked](connections-defeat-revocation.md) | security |
+| [Root in a container posed as a supervisor](container-posed-as-a-supervisor.md) | security |
 | [A user's deep tree makes `status` stall meta and take memory without bound](deep-tree-makes-status-exhaust-meta.md) | security |
 | [A client with no right to a volume could stop it for an hour](expired-guest-stopped-a-volume.md) | security |
 | [A former owner could still `chmod`](former-owner-could-still-chmod.md) | security |
@@ -417,9 +404,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A made-up layout aborts `fsck`, and its deletions outlast revocation](made-up-layout-harms-the-cluster.md) | security |
 | [A directory's old mode is used just after `chmod` has returned](old-mode-is-used-after-chmod.md) | security |
 | [One user takes all of a volume's snapshots](one-user-takes-all-snapshots.md) | security |
+| [A user's unfinished listings fill a mount's memory](open-listings-fill-the-mounts-memory.md) | security |
 | [Python: a move between volumes let other users open a private file's copy](python-move-exposed-a-private-file.md) | security |
 | [A reader of truncated files could fail a snapshot, and hold up its tree's writers for 30 s](reader-failed-a-snapshot.md) | security |
 | [`catena remount --all` handed an ordinary user any file](remount-handed-a-user-any-file.md) | security |
+| [Root with fewer capabilities than the supervisor can run `catena remount`](remount-needs-only-one-capability.md) | security |
 | [`catena credentials revoke` accepted a mistyped ID without a word](revoke-accepted-a-mistyped-id.md) | security |
 | [A server's credentials could not be revoked](server-credentials-could-not-be-revoked.md) | security |
 | [One read-only client takes all of a storage server's threads](slow-lanes-take-all-of-a-servers-threads.md) | security |
@@ -428,6 +417,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A truncate hid another host's `chmod`](truncate-hid-another-hosts-chmod.md) | security |
 | [832 bytes from another volume's client hang a volume's appends](unsent-frames-hang-a-volumes-appends.md) | security |
 | [A user could keep `catena remount` from the supervisor](user-keeps-remount-from-the-supervisor.md) | security |
+| [An ordinary user hung the mount for everyone](users-memory-hung-the-mount.md) | security |
 | [A write left the set-ID bits that another host had set](write-leaves-set-id-bits-from-another-host.md) | security |
 | [A write undid another host's `chmod`](write-undid-another-hosts-chmod.md) | security |
 | [A hostile writer could have its volume's store refused as an old copy](writer-can-have-its-volumes-store-refused.md) | security |
@@ -483,6 +473,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`mmap` and `pwrite` of one file in two threads deadlock](mmap-and-pwrite-deadlock.md) | hang or crash |
 | [A mount ends if its serving process is killed while its credentials are expired](mount-ends-if-killed-with-expired-credentials.md) | hang or crash |
 | [A mount hangs if its log does not drain](mount-hangs-behind-its-log.md) | hang or crash |
+| [Chains wait for a damaged drive that has moved to another server](moved-damaged-drive-is-not-recognised.md) | hang or crash |
 | [Moving a drive, as documented, locks out the server that gets it](moved-drive-locks-out-its-new-server.md) | hang or crash |
 | [One `msync` blocked other files' page faults and lock releases](msync-blocks-other-files.md) | hang or crash |
 | [Mappings and backups failed in a cluster that was half upgraded](new-requests-failed-in-a-half-upgraded-cluster.md) | hang or crash |
@@ -557,6 +548,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead appender made a log's writers wait for the drives for an hour](dead-appender-slowed-a-log-for-an-hour.md) | broken promise |
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |
 | [A shared log gave `EBUSY` after one of its writers had died](dead-hosts-log-gives-ebusy.md) | broken promise |
+| [A dead host's slices keep their room](dead-hosts-slices-keep-their-room.md) | broken promise |
 | [A direct append through io_uring was refused if its process also used `io_submit`](direct-ring-append-was-refused.md) | broken promise |
 | [`catena doctor` passes revoked credentials](doctor-passes-revoked-credentials.md) | broken promise |
 | [`..` gave `ESTALE` while another host kept moving the directory](dot-dot-failed-beside-moves.md) | broken promise |
@@ -564,6 +556,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drain counts dead drives as failure domains](drain-counts-dead-drives.md) | broken promise |
 | [etcd is refused after its recovery from a current member that had crashed](etcd-recovered-from-a-crashed-member-is-refused.md) | broken promise |
 | [A failed sweep kept a dead writer's chunks for five minutes](failed-sweep-kept-a-dead-writers-chunks.md) | broken promise |
+| [A meta failover forgets the promised room](failover-forgets-promised-room.md) | broken promise |
 | [Each meta failover restarted the wait for a dead host](failover-restarts-the-wait-for-a-dead-host.md) | broken promise |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [Adding another cluster's drive takes the server out of service](foreign-drive-takes-its-server-out.md) | broken promise |
@@ -584,6 +577,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A lost block failed the writes around it](lost-block-failed-the-writes-around-it.md) | broken promise |
 | [A lost block in a file's last chunk blocked the whole file](lost-last-block-blocked-the-whole-file.md) | broken promise |
 | [`make test` failed on two busy cores](make-test-fails-on-two-busy-cores.md) | broken promise |
+| [A new manager forgets the preallocations of a volume that is down](manager-forgets-a-down-volumes-preallocations.md) | broken promise |
 | [Stores to a mapping were lost at SIGTERM, with no report](mapped-stores-are-lost-at-sigterm.md) | broken promise |
 | [A mapping could not be read while the drives were full](mapping-could-not-be-read-on-full-drives.md) | broken promise |
 | [A mapping that was only read gave `SIGBUS` after a partition](mapping-that-was-only-read-failed-after-a-partition.md) | broken promise |
@@ -593,12 +587,15 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mount that an earlier build had started with `--syncfs` could not be upgraded](mount-with-syncfs-could-not-be-upgraded.md) | broken promise |
 | [`open` gave `ESTALE` after another host had renamed the file and moved its directory](open-after-a-failed-move-gave-estale.md) | broken promise |
 | [An `open` waited a second after its own host had made the file longer](open-waited-after-its-own-hosts-truncate.md) | broken promise |
+| [One volume's share of the room gives the others `ENOSPC`](other-volumes-claims-give-enospc.md) | broken promise |
 | [An overwrite waited for a frozen host that only had the file open](overwrite-waited-for-a-frozen-follower.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
 | [The Python package refused some contiguous buffers, and the move of a link](package-refused-some-buffers-and-a-move.md) | broken promise |
 | [A job got another job's `wait_seconds` through the proxy](proxy-gave-a-job-anothers-limit.md) | broken promise |
 | [One moment without descriptors broke large reads through the proxy](proxy-reads-failed-for-good.md) | broken promise |
 | [The read proxy could not be used from another PID namespace](proxy-refused-another-pid-namespace.md) | broken promise |
+| [Punching whole chunks needs room, if the file was ever in a snapshot](punch-of-frozen-chunks-needs-room.md) | broken promise |
+| [A punch writes zeros, and asks for no room](punch-writes-zeros-without-room.md) | broken promise |
 | [Python: an exit by Ctrl-C skipped the flush](python-exit-by-ctrl-c-skipped-the-flush.md) | broken promise |
 | [Python: a forked child could not choose its temporary directory](python-fork-fixed-the-temporary-directory.md) | broken promise |
 | [Python: fsspec ignored `read_proxy`](python-fsspec-ignored-read-proxy.md) | broken promise |
@@ -625,10 +622,12 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A scheduled snapshot drops a cut-off host's stores to a file that was once truncated](schedule-drops-stores-to-a-truncated-file.md) | broken promise |
 | [Schedules of removed directories use up the limit](schedules-of-removed-directories-use-up-the-limit.md) | broken promise |
 | [`sendfile` into a file that another host has extended gives `EINTR`](sendfile-into-a-file-was-refused.md) | broken promise |
+| [Writes to a shared file take the room that was promised to other writers](shared-writes-take-promised-room.md) | broken promise |
 | [A signal interrupted an unlock](signal-interrupted-an-unlock.md) | broken promise |
 | [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
 | [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |
 | [A snapshot of many truncated files held up the whole volume's appends](snapshot-of-truncated-files-stalls-the-volume.md) | broken promise |
+| [A snapshot takes a volume so far past its limit on records that writes fail](snapshot-takes-a-volume-past-its-records.md) | broken promise |
 | [A split read can end early when the mount's process is replaced](split-read-ends-early-at-a-takeover.md) | broken promise |
 | [A meta leader that stalled for a second began the wait for a dead host again](stalled-leader-restarted-every-silence.md) | broken promise |
 | [The status is healthy with a dead etcd member](status-misses-a-dead-etcd-member.md) | broken promise |
@@ -643,6 +642,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A lab or a test could abort someone else's mount](tests-could-abort-another-mount.md) | faulty test |
 | [Two checks rejected correct runs](two-checks-rejected-correct-runs.md) | broken promise |
 | [Two tests failed now and then](two-tests-failed-now-and-then.md) | broken promise |
+| [Two volumes preallocate the same room](two-volumes-preallocate-the-same-room.md) | broken promise |
 | [A file that its dead owner had never written failed every host's `fsync`](unused-grant-counted-as-lost-writes.md) | broken promise |
 | [A volume that was started by mistake stops all backups](unused-volume-stops-backups.md) | broken promise |
 | [An asynchronous write gave `EIO` because it began where another ended](write-after-a-plain-write-gave-eio.md) | broken promise |

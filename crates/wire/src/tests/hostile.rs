@@ -214,7 +214,8 @@ fn a_limited_clients_calls_in_progress_are_bounded_however_many_connections_it_h
         }
     });
     let admitted = CONNECTIONS * MAX_CALLS - refused;
-    assert_eq!(admitted, (256 << 20) / (4 << 10) + 8 * CONNECTIONS);
+    let call_bytes = (4 << 10) + encoding::encode(&Ask::WaitForRelease).len();
+    assert_eq!(admitted, (256 << 20) / call_bytes + (32 << 10) / call_bytes * CONNECTIONS);
     eventually(|| node.waiting.load(SeqCst) == admitted);
     cluster.assert_serves(server.address());
     node.release.send_replace(true);
