@@ -5,7 +5,7 @@
 **How it showed.** An idle process had an exclusive lock on a lock file, and a connection to an SQLite database in WAL mode. It lost the lock in a partition.
 Another process on its host then died of `SIGBUS` in an insert. After that, the database gave I/O errors on every host until the idle process exited.
 
-**Found by** a test of [the fix for separate lock files](lost-lock-file-guards-nothing.md), before which those inserts succeeded.
+**Found by.** A test of [the fix for separate lock files](lost-lock-file-guards-nothing.md), before which those inserts succeeded.
 
 **Cause.** A write-back names no process, so the mount drops all stores to the files that a former holder has mapped or open for writing. The database's index is one of them.
 
