@@ -6,6 +6,7 @@ import os
 import pytest
 from harness import expect, wait_until
 from harness.lab import Lab
+from test_grafts import spawn_meta
 
 
 @pytest.mark.parametrize("is_from_an_earlier_release", [False, True])
@@ -27,7 +28,8 @@ def test_revoke_says_when_it_cannot_match_an_id(lab: Lab, is_from_an_earlier_rel
 
 
 def test_a_graft_does_not_end_a_snapshot_schedule(lab: Lab) -> None:
-    lab.up("--volumes=2", mounts=1)
+    lab.up(mounts=1)
+    spawn_meta(lab, 1)
     teams = lab.path(0, "teams")
     os.makedirs(teams / "research")
     lab.catena("snapshot", "schedule", teams, "--every", "1h", "--keep", 2)
