@@ -21,6 +21,8 @@ A write-back between the pin and the reply leaves the page clean, and only the c
 They now wait until that caller has run. In that test, the other host's reads also no longer drop anything.
 With asynchronous reads, that test still gave `EIO` in one run of eight on two overloaded cores. A trace of every drop showed a recall that was answered under a cached lease, which no reader recalls.
 So it had overtaken the grant of the ownership that it was for. Such a recall now waits up to 1 s for that grant, and the pages stay (`client/src/lease.rs`).
+[Another fix](truncate-held-up-other-hosts.md) then made it 15 runs of 40, with three labs on each core: meta's prompt answer to a recalled owner overtook the grant, which was then ignored as older.
+The client no longer applies that answer, and 48 runs of 48 had no drop. A grant is still ignored if it comes during a commit or behind the answer to a `stat`, so a rare drop remains.
 
 **Cost.** While files are being written through mappings, reads on that host can take an inspection each, which reads the caller's `/proc/PID/maps`. A drop can wait 5 s for a stalled asynchronous read.
 
@@ -62,6 +64,6 @@ The loss is still silent:
 
 **Test.** The `test_a_read_into_a_mapping_*` cases in `testing/regressions/test_mapped_stores.py`. The `*_is_not_lost_in_silence` tests there show the report, and
 `test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_second_mmap` pins the kernel's part.
-`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` covers the recall.
+`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` covers the recall. Its asynchronous case may fail.
 `test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_a_crash` is expected to fail.
 `test_stores_to_a_page_that_was_written_back_fail_no_sync` and the two tests of file leases check for harm.

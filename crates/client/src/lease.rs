@@ -115,6 +115,7 @@ impl Core {
         operation: Operation,
         release: Option<Release>,
     ) -> Result<Box<InodeInfo>> {
+        let is_for_pages = matches!(operation, Operation::Acquire { want: Want::Cache | Want::Map, .. });
         state.acquirers += 1;
         let answer =
             Guard::unlocked(state, || inode.session.call_releasing(Vec::from_iter(release), operation));
@@ -126,7 +127,12 @@ impl Core {
         let answer = answer
             .map_err(|error| if is_open && !state.is_directory() { error.for_open_file() } else { error });
         let (Reply::InodeInfo(info), ticket) = answer? else { return Err(Error::unexpected_reply()) };
-        self.apply_info(inode, state, &info, ticket.sent);
+        if is_for_pages && info.grant.is_none() {
+            // Another call has been granted the ownership. Its reply is older, and would be ignored after this one.
+            inode.changed.wait_while_for(state, |state| state.owner.is_none() && state.acquirers > 0, GRACE);
+        } else {
+            self.apply_info(inode, state, &info, ticket.sent);
+        }
         Ok(info)
     }
 
@@ -218,10 +224,9 @@ impl Core {
             inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
             // Without the ownership that is being recalled, the pages would be dropped for a mere reader.
             let is_becoming_owner = |state: &mut State| {
-                recall.may_stay_cached
-                    && state.mode == LeaseMode::Cached
-                    && state.acquirers > 0
-                    && state.serial < recall.serial
+                let awaits_grant =
+                    state.mode == LeaseMode::Cached && state.acquirers > 0 && state.serial < recall.serial;
+                recall.may_stay_cached && (awaits_grant || state.pages.are_staying)
             };
             inode.changed.wait_while_until(&mut state, is_becoming_owner, Instant::now() + MAX_RESUME_WAIT);
             let is_resuming = |state: &mut State| state.resuming_writers > 0;
