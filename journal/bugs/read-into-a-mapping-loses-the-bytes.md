@@ -47,8 +47,9 @@ Four threads filled 32 MiB with `O_DIRECT` reads of ext4, beside another host's 
 A first version (c9f6bd8a) opened the file at every write-back. That broke a write lease (`F_SETLEASE`), so a program's own `msync` sent it `SIGIO`. FUSE is not told of leases,
 so the mount now looks in `/proc/locks` first, which takes about 25 ms. A lease that is taken between that look and the open is still broken, as by any other open.
 
-Keeping takes up to 0.75 s at once, and a twentieth of the time after that. Modified pages get a third of that burst, or two thirds during the mount's own drop or a read whose buffer it cannot find.
-Within that share, an `msync` takes those 25 ms longer. Another host's read behind 64 MiB of stored zeros took 2.3 s in a test build, and one behind random bytes, which are not kept, 1.7 s.
+Keeping takes up to 0.5 s at once, and a twentieth of the time after that. There are three such shares: for unchanged pages, for modified ones during the mount's own drop or a read whose buffer it cannot find, and for the rest.
+They were one at first, and on an overloaded machine a test then lost bytes in silence, probably because one slow open for modified pages had used it up.
+Within its share, an `msync` takes those 25 ms longer. Another host's read behind 64 MiB of stored zeros took 2.3 s in a test build, and one behind random bytes, which are not kept, 1.7 s.
 The file stays open for up to 1 s, or until a sync or a close. `F_SETLEASE` gives `EAGAIN` meanwhile, and `inotify` reports the open.
 
 Receiving requests with `splice` would give a pipe the pages with no open, and was built too. But the mount cannot choose which request comes next, so every pipe must have room for 16 MiB.

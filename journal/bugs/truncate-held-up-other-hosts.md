@@ -45,5 +45,8 @@ By reading, a truncate could wait in the same way for the task that applies writ
 **What remains.** If one host stores, writes and truncates while another truncates, a call can still take seconds: 8.6 and 9.9 s in 2 runs of 20, with five labs on three cores. Those two were not traced.
 The last stalls that were traced showed no cycle, but a page read that kept losing its lease.
 
+One more hang was seen after that fix, once in about 100 minutes of running, on a badly overloaded machine. A truncate had no answer after 20 s. On its host, a lowering of the size waited for a page,
+and a reader's recall waited in `sync_file_range`. Only the kernel's stacks were caught.
+
 **Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` must pass without stores. With them it may fail.
 `an_owners_request_for_pages_does_not_wait_for_its_own_recall` in `meta/src/volume/tests/stores.rs` forces the cycle's first step.

@@ -28,9 +28,10 @@ use crate::kernel::nodes::ROOT_NODE;
 
 /// The client never gives out this one.
 const HANDLE: u64 = u64::MAX;
-/// Splices take only this share of the time, after a first burst.
+/// The splices for each kind of [`Pin`] take only this share of the time, after a first burst. So ordinary stores cannot use up
+/// the time for likely pins.
 const TIME_SHARE: u32 = 20;
-const BURST: Duration = Duration::from_millis(750);
+const BURST: Duration = Duration::from_millis(500);
 /// A file is not used again after this long without a job, and its thread closes it after twice as long.
 const MAX_IDLE: Duration = Duration::from_millis(500);
 const MAX_IDLE_FILES: usize = 64;
@@ -44,8 +45,8 @@ const WRITE_AND_WAIT: u32 =
 pub struct OwnFiles {
     threads: Arc<Mutex<Vec<Opener>>>,
     idle: Mutex<Vec<OwnFile>>,
-    /// When the splices so far will have had no more than their share of the time.
-    paid_at: Mutex<Option<Instant>>,
+    /// For each kind of [`Pin`], when the splices so far will have had no more than their share of the time.
+    paid_at: Mutex<[Option<Instant>; 3]>,
     /// No request is received during a handover, so nothing may wait for a job then.
     pub is_quiescing: AtomicBool,
 }
@@ -77,17 +78,6 @@ pub(super) enum Pin {
     Unlikely,
     Possible,
     Likely,
-}
-
-impl Pin {
-    /// How much of the [`BURST`] may go to keeping such pages, so that ordinary stores leave time for likelier pins.
-    fn burst(self) -> Duration {
-        match self {
-            Self::Unlikely => BURST / 3,
-            Self::Possible => BURST * 2 / 3,
-            Self::Likely => BURST,
-        }
-    }
 }
 
 enum Job {
@@ -193,7 +183,8 @@ impl Adapter {
         let (files, inode, began) = (&self.own_files, self.nodes.inode(node), Instant::now());
         let open_file = files.take_idle(node);
         let pin = open_file.as_ref().map_or(pin, |file| pin.max(file.pin));
-        let is_out_of_time = files.paid_at.lock().is_some_and(|at| at > began + pin.burst() * TIME_SHARE);
+        let is_out_of_time =
+            files.paid_at.lock()[pin as usize].is_some_and(|at| at > began + BURST * TIME_SHARE);
         if is_out_of_time || files.is_quiescing.load(Relaxed) {
             open_file.into_iter().for_each(|file| files.leave_idle(file));
             return None;
@@ -208,7 +199,7 @@ impl Adapter {
         } else {
             tracing::debug!("cannot keep the pages of a write-back: {outcome:?}");
         }
-        let paid_at = &mut *files.paid_at.lock();
+        let paid_at = &mut files.paid_at.lock()[pin as usize];
         *paid_at = Some(paid_at.unwrap_or(began).max(began) + began.elapsed() * TIME_SHARE);
         is_kept.then_some(())
     }
