@@ -12,9 +12,9 @@
 Holding back the owner's commits was rejected on paper: the next step can wait for a page, and that page for a commit.
 
 **What is left.** A record still goes in steps if it cannot be told from a plain write at the end of the file, which takes `RWF_APPEND` in an io_uring entry that has been reused.
-So it does if the temporary directory is full, or until the meta servers have been upgraded from release 0.2.0.
+So it does if the temporary directory is full, or until the meta servers have been upgraded from release 0.2.0. The first step then asks for the quota and the room of all of them, so a refusal leaves nothing. The host's death can still leave a part.
 
 **Cost.** Such an append is copied once more, and waits until it is durable.
 
 **Test.** `test_a_long_append_that_the_quota_refuses_leaves_nothing_in_the_log` and `test_a_long_append_whose_host_dies_is_whole_or_absent` in `testing/regressions/test_unsaved_writes.py`.
-`test_a_long_append_through_a_reused_entry_that_the_quota_refuses_leaves_nothing` in `test_split_outcomes.py` is expected to fail.
+`test_a_long_append_through_a_reused_entry_that_the_quota_refuses_leaves_nothing` in `test_split_outcomes.py`, where `test_a_long_append_that_cannot_be_collected_becomes_durable_all_at_once` is expected to fail.

@@ -50,7 +50,6 @@ def test_a_writer_can_lock_the_last_bytes_that_another_host_has_appended(lab: La
     expect(outcome is None, f"the lock gives {outcome!r}")
 
 
-@known_issue("size-limit-uses-the-remembered-size")
 def test_the_limit_on_file_sizes_does_not_cut_an_append_to_a_log_that_another_host_emptied(lab: Lab) -> None:
     lab.up()
     (here, there), record = lab.paths("log"), bytes(600 * KIB)
@@ -134,13 +133,22 @@ CHANGES_FOR_OWNERS: dict[str, Callable[[int], None]] = {
 }
 
 
-@known_issue("new-owner-is-refused-through-an-old-descriptor")
+@pytest.mark.parametrize(
+    "flags",
+    [
+        os.O_RDWR,
+        pytest.param(os.O_WRONLY, marks=known_issue("new-owner-is-refused-through-an-old-descriptor")),
+    ],
+    ids=["O_RDWR", "O_WRONLY"],
+)
 @pytest.mark.parametrize("call", CHANGES_FOR_OWNERS)
-def test_a_user_may_change_an_open_file_that_another_host_has_given_her(lab: Lab, call: str) -> None:
+def test_a_user_may_change_an_open_file_that_another_host_has_given_her(
+    lab: Lab, call: str, flags: int
+) -> None:
     lab.up()
     here, there = lab.paths("file")
     write_file(here, b"result")
-    file = os.open(here, os.O_RDWR)
+    file = os.open(here, flags)
     os.chown(there, USER, USER)
     outcome = in_process(CHANGES_FOR_OWNERS[call], file, user=USER).outcome()
     expect(outcome is None, f"{call} gives {outcome!r}")

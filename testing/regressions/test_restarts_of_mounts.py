@@ -156,7 +156,6 @@ def test_a_crash_during_an_open_for_writing_does_not_leave_the_file_busy(lab: La
         expect(eventually(can_be_run, 15), "no process has the script open, and it is busy")
 
 
-@known_issue("asynchronous-overwrite-is-refused-after-a-remount", sometimes=True)
 def test_asynchronous_overwrites_succeed_across_remounts(lab: Lab) -> None:
     def keep_overwriting(offset: int) -> None:
         file = os.open(path, os.O_RDWR | os.O_DIRECT)

@@ -20,6 +20,7 @@ from harness import (
     Lab,
     calls_in_progress,
     checked,
+    eventually,
     expect,
     in_process,
     in_thread,
@@ -293,7 +294,6 @@ def test_an_append_that_is_longer_than_the_mounts_memory_is_stored_whole(lab: La
     expect_appended(lab, os.write(open_outdated_log(lab, os.O_APPEND), record), record)
 
 
-@known_issue("failed-long-append-leaves-its-first-bytes")
 def test_a_long_append_through_a_reused_entry_that_the_quota_refuses_leaves_nothing(lab: Lab) -> None:
     lab.up()
     lab.admin("quota", "--bytes", "30M")
@@ -301,6 +301,18 @@ def test_a_long_append_through_a_reused_entry_that_the_quota_refuses_leaves_noth
     outcome = write_through_ring(lab, descriptor, b"r" * 40 * MIB, 0, os.RWF_APPEND, "entry", Ring.BY_WORKER)
     assert outcome == -errno.EDQUOT
     expect(not (found := read_file(lab.path(1, "log"))), f"the append left {summary(found)}")
+
+
+@known_issue("failed-long-append-leaves-its-first-bytes")
+def test_a_long_append_that_cannot_be_collected_becomes_durable_all_at_once(lab: Lab) -> None:
+    lab.up(mounts=3)
+    point, length = lab.path(3), 40 * MIB
+    lab.mount(point, "--call-memory-mib=48", under=["env", "TMPDIR=/proc"])
+    log = os.open(point / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    in_thread(os.write, log, buffer_with_late_tail(lab, length))
+    # A size that another host has seen is durable.
+    size = eventually(lambda: lab.path(1, "log").stat().st_size, 20)
+    expect(size in (0, length), f"the log has {size} bytes of the record")
 
 
 def append_beside_a_long_write(lab: Lab, offset: int) -> tuple[Call, Call]:

@@ -342,8 +342,9 @@ impl Core {
             }
         }
         let outcome = self.apply_changes(inode, file, changes);
-        if changes.size.is_some() && outcome.is_ok() {
-            // Also after a shrink, so that no follower is still about to give its kernel an older, larger size.
+        if (changes.size.is_some() || changes.uid.is_some()) && outcome.is_ok() {
+            // Also after a shrink, so that no follower is still about to give its kernel an older, larger size. And
+            // after a change of owner, which those kernels check without a request too.
             self.announce_size(inode, &mut inode.state.lock(), None);
         }
         outcome

@@ -194,6 +194,13 @@ impl Server {
         let read_ahead = read_ahead_file.as_ref().map(OwnedFd::try_clone).transpose()?.map(Into::into);
         let slots = slots::open(&slots_file).context("cannot map the request slots")?;
         let device = Arc::new(Device::inherit(device_file.try_clone()?, negotiated));
+        // The adapter's threads ask the kernel for its sizes as soon as they start.
+        if let Some(mount) = mount.as_ref().filter(|_| makes_own_calls) {
+            let (mount_point, number) = (OsStr::from_bytes(&mount.path).into(), mount.device_number);
+            let own =
+                OwnMount { mount_point, number, device: device.clone(), is_read_only: options.read_only };
+            own.serve().context("cannot make a private mount, which a read-only mount needs (Linux 5.15)")?;
+        }
         let copy_bytes = (config.mapping_copies_mib as usize) << 20;
         let mut adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
         adapter.is_read_only = options.read_only;
@@ -201,12 +208,6 @@ impl Server {
             adapter.stop_buffering();
         }
         adapter.set_root(root);
-        if let Some(mount) = mount.as_ref().filter(|_| makes_own_calls) {
-            let (mount_point, number) = (OsStr::from_bytes(&mount.path).into(), mount.device_number);
-            let own =
-                OwnMount { mount_point, number, device: device.clone(), is_read_only: options.read_only };
-            own.serve().context("cannot make a private mount, which a read-only mount needs (Linux 5.15)")?;
-        }
         let memory = Memory::new(call_bytes, zero_copy_bytes);
         keep_setting_deadline(client.clone(), adapter.mapped.clone())?;
         if let Some(mount) = mount {

@@ -3,6 +3,7 @@
 //! Their steps stay together if this client owns the file from the first to the last. So they ask for ownership, and a recall
 //! waits for the last step. If ownership has ended all the same, and the file has changed, the next step fails.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::inode::{Guard, Inode};
@@ -19,6 +20,8 @@ struct Current {
     handle: Handle,
     /// The file's size after the latest step.
     size: Option<u64>,
+    /// The length of the steps that have yet to be written.
+    remaining_bytes: u64,
 }
 
 /// Keeps the writes through one handle together, until it is dropped.
@@ -43,20 +46,30 @@ impl LongAppends {
         }
     }
 
-    pub fn record_step(&mut self, size: u64) {
-        self.current.iter_mut().for_each(|current| current.size = Some(size));
+    /// The bytes of a `step` and of all later ones. The first step asks for the quota of them all, so that a refusal leaves nothing.
+    pub fn with_later_steps(&self, handle: Handle, step: &Range<u64>) -> Range<u64> {
+        let remaining =
+            self.current.as_ref().filter(|it| it.handle == handle).map_or(0, |it| it.remaining_bytes);
+        step.start..step.end.max(step.start + remaining)
+    }
+
+    pub fn record_step(&mut self, size: u64, length: u64) {
+        if let Some(current) = &mut self.current {
+            (current.size, current.remaining_bytes) =
+                (Some(size), current.remaining_bytes.saturating_sub(length));
+        }
     }
 }
 
 impl Client {
     /// Other hosts wait until the result is dropped, so the caller must not wait without limit between the steps.
-    pub fn begin_long_append(&self, handle: Handle) -> Result<LongAppend> {
+    pub fn begin_long_append(&self, handle: Handle, length: u64) -> Result<LongAppend> {
         let inode = self.core.handles.writable(handle)?.inode.clone();
         let mut state = inode.state.lock();
         inode.wait_while(&mut state, |state| {
             state.long_appends.recalls > 0 || state.long_appends.is_in_progress()
         })?;
-        state.long_appends.current = Some(Current { handle, size: None });
+        state.long_appends.current = Some(Current { handle, size: None, remaining_bytes: length });
         drop(state);
         Ok(LongAppend(inode))
     }

@@ -302,7 +302,7 @@ impl Core {
         let outcome = self.attempt_until_written(state, &mut write);
         if is_part {
             let size = state.attributes.size;
-            state.long_appends.record_step(size);
+            state.long_appends.record_step(size, bytes.len() as u64);
         }
         let has_begun = write.bytes.len() < bytes.len() || write.progress.has_begun();
         if state.mode.epoch().is_none() {
@@ -433,7 +433,9 @@ impl Core {
             write.must_commit = owner::resume_writing(inode, state, unsynced)?;
             return Ok(None);
         }
-        if let Some(missing) = state.missing_quota(&range) {
+        if let Some(missing) =
+            state.missing_quota(&state.long_appends.with_later_steps(write.file.handle, &range))
+        {
             return self.ask_for_quota(inode, state, missing).map(|()| None);
         }
         let crosses = state.crossed_chunk(&range).is_some();

@@ -412,8 +412,9 @@ impl<'work> Joining<'work> {
                     return Ok(());
                 }
                 if kind != Some(WriteKind::Offset) {
+                    let length = steps[steps.len() - 1].end - step.start;
                     long_append =
-                        Some(adapter.client.begin_long_append(Handle(part.transfer.handle)).errno()?);
+                        Some(adapter.client.begin_long_append(Handle(part.transfer.handle), length).errno()?);
                 }
             }
             let note = || {

@@ -205,7 +205,7 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        if follows(request.flags)
+        if follows(header.pid, request.flags)
             && self.client.follow_size(Handle(open.handle)).is_ok()
             && let Ok(size) = self.client.size(attributes.inode)
         {

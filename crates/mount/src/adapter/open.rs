@@ -25,7 +25,8 @@ impl Adapter {
         let inode = InodeId(header.node);
         let open = self.open(inode, header, request)?;
         let handle = Handle(open.handle);
-        let follow = |()| if follows(request.flags) { self.sizes.follow(inode, handle) } else { Ok(()) };
+        let follow =
+            |()| if follows(header.pid, request.flags) { self.sizes.follow(inode, handle) } else { Ok(()) };
         self.sizes.admit_open(node).and_then(follow).inspect_err(|_| drop(self.client.release(handle)))?;
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_client::{Attributes, Interrupt, Kind, Owners};
+use catena_client::{Attributes, InodeId, Interrupt, Kind, Owners};
 use rustix::io::{Errno, Result};
 
 use super::attributes::attr_reply;
@@ -80,6 +80,19 @@ impl Adapter {
             }
         }
         self.nodes.access(node, |kernel| kernel.note_reply(wanted));
+    }
+
+    /// Gives the kernel an open file's new owner, whose `fchmod`, `fchown` and `futimens` it would refuse without a request.
+    pub fn correct_owner(&self, inode: InodeId) {
+        for node in self.nodes.all(inode) {
+            if let Some(known) = self.nodes.access(node, |kernel| kernel.known()).flatten()
+                && self.client.ownership(inode).is_ok_and(|present| present.uid != known.owners.uid)
+                && let Ok(found) = self.client.published_attributes(inode)
+            {
+                // The next `stat` or lookup tries again.
+                let _ = self.apply_access(node, InHeader::default(), &found);
+            }
+        }
     }
 
     /// For a request from `thread`. `None` for a node in a snapshot.

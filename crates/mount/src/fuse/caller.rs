@@ -309,18 +309,20 @@ pub fn arguments(thread: u32, number: libc::c_long) -> Option<[u64; 6]> {
     (call.number == number).then_some(call.arguments)
 }
 
+/// Whether the thread is seen to have an `RLIMIT_FSIZE`.
+pub fn has_file_size_limit(thread: u32) -> bool {
+    let limits = read(thread, "limits").unwrap_or_default();
+    limits
+        .lines()
+        .filter_map(|line| line.strip_prefix("Max file size"))
+        .any(|it| !it.trim_start().starts_with("unlimited"))
+}
+
 /// Whether any thread but `except` has a limit on file sizes, and waits for a lock in a write to a FUSE file. This visits all processes.
 pub fn is_limited_writer_blocked(except: u32) -> bool {
     let ids_in = |path: PathBuf| {
         let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
         entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok())
-    };
-    let is_limited = |&process: &u32| {
-        let limits = read_whole(process, "limits").unwrap_or_default();
-        limits
-            .lines()
-            .filter_map(|line| line.strip_prefix("Max file size"))
-            .any(|it| !it.trim_start().starts_with("unlimited"))
     };
     let is_blocked = |thread| {
         thread != except
@@ -328,7 +330,7 @@ pub fn is_limited_writer_blocked(except: u32) -> bool {
                 .is_ok_and(|it| it.starts_with("fuse_") && (it.contains("write") || it.contains("lock")))
     };
     ids_in("/proc".into())
-        .filter(is_limited)
+        .filter(|&process| has_file_size_limit(process))
         .any(|process| ids_in(directory(process).join("task")).any(is_blocked))
 }
 

@@ -3,6 +3,7 @@
 //! The mount [follows](catena_client::Client::follow_size) those files, and another host's call waits for the raise. It stops
 //! waiting when this host's session expires. So just before that, the sizes are [inflated](super::inflation).
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,14 +14,18 @@ use rustix::io::Result;
 use super::inflation::INFLATE_INTERVAL;
 use super::{BRIEF_WAIT, Fetch, Sizes};
 use crate::adapter::ToErrno;
+use crate::fuse::caller;
 use crate::kernel::file::INFLATED_SIZE;
 use crate::kernel::sizes::RememberedSize;
 
 const RESUME_INTERVAL: Duration = Duration::from_secs(1);
+/// A lowering can need a lease that the truncate's host keeps until that call has returned. It then finishes afterwards.
+const MAX_WAIT_FOR_LOWERING: Duration = Duration::from_millis(250);
 
-/// Whether a handle that is opened with these flags follows its file.
-pub fn follows(flags: i32) -> bool {
+/// Whether a handle that `thread` opens with these flags follows its file.
+pub fn follows(thread: u32, flags: i32) -> bool {
     matches!(flags & libc::O_ACCMODE, libc::O_RDONLY | libc::O_RDWR)
+        || (flags & libc::O_APPEND != 0 && caller::has_file_size_limit(thread))
 }
 
 impl Sizes {
@@ -28,13 +33,18 @@ impl Sizes {
         let told = Arc::downgrade(self);
         self.client.on_new_size(move |inode, buffered_size| {
             let Some(sizes) = told.upgrade() else { return };
+            let (remembered, fetched) = (sizes.look(inode.0, RememberedSize::high), Cell::new(u64::MAX));
             let fetch = || match buffered_size() {
                 Some(size) => Ok(size.max(sizes.client.published_attributes(inode)?.size)),
-                None => sizes.client.size(inode),
+                None => sizes.client.size(inode).inspect(|&size| fetched.set(size)),
             };
             if sizes.raise_all(inode, &fetch).is_err() {
-                sizes.inflate(inode);
+                return sizes.inflate(inode);
             }
+            if fetched.get() < remembered && sizes.client.has_appender(inode) {
+                sizes.adjust_within(inode.0, MAX_WAIT_FOR_LOWERING);
+            }
+            sizes.correct_owner.get().inspect(|correct| correct(inode));
         });
         self.repeat("resume-sizes", RESUME_INTERVAL, Self::resume)?;
         self.repeat("inflate-sizes", INFLATE_INTERVAL, Self::inflate_if_cut_off)

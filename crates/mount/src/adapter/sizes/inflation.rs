@@ -78,6 +78,8 @@ impl Sizes {
         self.threads.run(move || {
             let is_needed = || sizes.client.may_miss_sizes(inode) && !sizes.is_quiescing.load(Relaxed);
             let Ok(Some(lock)) = sizes.lock_while(node, |_| is_needed()) else { return };
+            // A successor does not know the size, and a write at any offset could otherwise pass for an append.
+            let _ = lock.measure();
             has_lock.store(true, Relaxed);
             while is_needed() && sizes.client.is_open_for_writing(inode) {
                 std::thread::sleep(INFLATE_INTERVAL);

@@ -3,8 +3,9 @@
 //! - Too small a size ends `sendfile`, asynchronous reads and mappings without a request. So it is [raised](raise) before
 //!   the call that extended the file returns: see [`following`]. It is also raised before a reply shows that
 //!   the file is longer: see [`showing`].
-//! - Too large a size does harm only in a call that reaches the mount first: a page read, `lseek`, or a lock before an
-//!   append. So it is [lowered](lower) only then, or by a `stat`.
+//! - Too large a size mostly does harm in a call that reaches the mount first: a page read, `lseek`, or a lock before an
+//!   append. So it is [lowered](lower) only then, or by a `stat`. But the kernel checks an append against `RLIMIT_FSIZE` by
+//!   itself, so an appender's size is lowered before another host's truncate returns.
 
 mod following;
 mod inflation;
@@ -16,8 +17,8 @@ mod showing;
 
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catena_client::{Attributes, Client, InodeId, Interrupt};
@@ -48,6 +49,8 @@ pub struct Sizes {
     device: Arc<Device>,
     pub settles: Arc<Settles>,
     pub queue: Queue,
+    /// Called before another host's change to a followed file returns.
+    pub correct_owner: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     threads: Arc<ThreadPool>,
     /// Shared while the mount changes a size of its own accord. A handover takes it, since a successor must know every size.
     pub changing: RwLock<()>,
@@ -79,6 +82,7 @@ impl Sizes {
             device,
             settles,
             queue,
+            correct_owner: OnceLock::new(),
             threads,
             changing,
             is_quiescing,
