@@ -44,6 +44,7 @@ impl Adapter {
     pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
         self.last_directories.take(header.pid);
         if let Some(reply) = self.lookup_for_move(header, parent, name)? {
+            self.own_renames.forget(&self.nodes.dentry(parent, name));
             return Ok(reply);
         }
         let (dentry, began) = (&self.nodes.dentry(parent, name), Instant::now());
@@ -244,7 +245,8 @@ impl Adapter {
             let Dentry { parent, name, .. }: &Dentry = dentry;
             let found = self.client.lookup(*parent, name).ok()?;
             let is_moved = |&node: &u64| {
-                found.kind == Kind::Directory && self.nodes.first_dentry(node).as_ref() == Some(dentry)
+                found.kind == Kind::Directory
+                    && self.nodes.first_dentry(node).is_some_and(|it| it.parent_node == dentry.parent_node)
             };
             directories
                 .extend(self.nodes.all(found.inode).into_iter().find(is_moved).map(|node| (dentry, node)));
@@ -260,6 +262,7 @@ impl Adapter {
         published.into_iter().flatten().for_each(|inode| self.write_back_stores(inode));
         let rename = |by| self.client.rename_as(by, (from.parent, &from.name), (to.parent, &to.name), mode);
         self.doubt_links(&to);
+        self.own_renames.forget(&to);
         self.own_renames.run(&directories, || {
             self.approvals.request(header, &[&from, &to], rename)?;
             match other {

@@ -383,11 +383,10 @@ impl Nodes {
         Some(table.node(inode, node)?.count_lookup(&self.records))
     }
 
-    /// Counts a reply that gives a directory for a name that it has left, unless the kernel may have it there again.
-    pub fn select_renamed(&self, node: u64, old: &Dentry) -> Option<u64> {
+    /// Counts a reply that gives a directory for a name that it has left.
+    pub fn select_renamed(&self, node: u64) -> Option<u64> {
         let (inode, table) = (self.inode(node), &mut *self.table.lock());
-        let known = table.node(inode, node).filter(|it| it.dentries.first().is_some_and(|it| it != old))?;
-        Some(known.count_lookup(&self.records))
+        Some(table.node(inode, node)?.count_lookup(&self.records))
     }
 
     /// The kernel has moved the directory to `dentry`. It took the lock of renames for that, so none has the old name.

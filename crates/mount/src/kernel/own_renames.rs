@@ -48,6 +48,11 @@ impl OwnRenames {
             .inspect_err(|_| moved.iter().for_each(|(dentry, _)| _ = self.0.lock().remove(dentry)))
     }
 
+    /// Call when the directory may be back under its old name.
+    pub fn forget(&self, dentry: &Dentry) {
+        self.0.lock().remove(dentry);
+    }
+
     pub fn from(&self, dentry: &Dentry) -> Option<OwnRename> {
         self.0.lock().get(dentry).copied().filter(OwnRename::is_recent)
     }
