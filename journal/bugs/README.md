@@ -21,7 +21,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
 | [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
-| [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
 | [`restore table` misses writes made after `min-copies` was lowered](table-restore-assumes-the-old-min-copies.md) | wrong answer |
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
@@ -50,7 +49,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [A lost lock makes other processes' database fail](lost-lock-fails-a-neighbours-database.md) | broken promise |
 | [A chunk that meta is creating escapes a doubt](new-chunk-escapes-a-doubt.md) | broken promise |
-| [A file's new owner is refused through a descriptor from before the `chown`](new-owner-is-refused-through-an-old-descriptor.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
 | [Just after a failover, an owner buffers writes although another host has the file open for writing](owner-buffers-before-a-writer-has-rejoined.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
@@ -87,6 +85,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
 | [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
 | [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
+| [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
 | [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
@@ -101,11 +100,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Truncates of a file that other hosts map can stall all its calls](truncate-held-up-other-hosts.md) | hang or crash |
 | [Some waiting callers cannot be killed](waiting-callers-cannot-be-killed.md) | hang or crash |
-| [An asynchronous overwrite gives `EINTR` after a remount](asynchronous-overwrite-is-refused-after-a-remount.md) | broken promise |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |
 | [After very many writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
 | [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
+| [A file's new owner is refused through a descriptor from before the `chown`](new-owner-is-refused-through-an-old-descriptor.md) | broken promise |
 | [Chunks that were punched out still counted against the quota](punched-chunks-still-count.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
@@ -533,6 +532,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A killed supervisor failed every job on its host](killed-supervisor-failed-its-hosts-jobs.md) | crash |
 | [A supervisor that was killed during `catena remount` ended the mount](supervisor-killed-in-a-handover-ended-the-mount.md) | crash |
 | [A supervisor that was killed while it restarted a serving process ended the mount](supervisor-killed-in-a-restart-ended-the-mount.md) | crash |
+| [An asynchronous overwrite gives `EINTR` after a remount](asynchronous-overwrite-is-refused-after-a-remount.md) | broken promise |
 | [A backup replaces the symbolic link or FIFO that it is sent to](backup-replaces-a-link.md) | broken promise |
 | [A bad sector ended a drive's log, and the server said nothing](bad-sector-ended-the-log-in-silence.md) | broken promise |
 | [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |

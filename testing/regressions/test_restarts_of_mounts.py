@@ -17,7 +17,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     read_file,
     wait_until,
     write_file,
