@@ -223,26 +223,27 @@ impl Volume {
 
     /// For a file that is about to lose this name to another.
     pub(super) fn keep_displaced(&mut self, inode: InodeId, (directory, name): (InodeId, &[u8])) {
-        if self.tree.format_level.allows(Feature::RestoreRecords) {
-            for origin in self.record_replaced(inode, &self.tree.inodes[&inode].layout.clone()) {
-                let displaced =
-                    Displaced { directory, name: name.into(), after_backups: self.tree.backups.completed };
-                self.change(Change::Displaced { origin, displaced: Some(displaced) });
+        if !self.tree.format_level.allows(Feature::RestoreRecords) {
+            return;
+        }
+        self.record_replaced(inode, &self.tree.inodes[&inode].layout.clone());
+        // The chunks that its writes replaced earlier must outlive it too.
+        for origin in self.tree.origins(inode).0.into_iter().map(|it| it.inode).chain([inode]) {
+            let mut rows = self.tree.replaced.range(ChunkId { inode: origin, ..ChunkId::default() }..);
+            if rows.next().is_some_and(|(first, _)| first.inode == origin) {
+                let after_backups = self.tree.backups.completed;
+                let displaced = Some(Displaced { directory, name: name.into(), after_backups });
+                self.change(Change::Displaced { origin, displaced });
             }
         }
     }
 
-    /// Returns the inodes that created those of the chunks which a backup may name.
-    fn record_replaced(&mut self, inode: InodeId, chunks: &Layout) -> BTreeSet<InodeId> {
-        let mut origins = BTreeSet::new();
+    fn record_replaced(&mut self, inode: InodeId, chunks: &Layout) {
         for run in chunks.runs() {
             let origin = self.tree.origins(inode).inode(inode, run.generation);
-            for change in self.tree.replacement(origin, run.generation, run.indexes.clone()) {
-                origins.insert(origin);
-                self.change(change);
-            }
+            let changes = self.tree.replacement(origin, run.generation, run.indexes.clone());
+            changes.into_iter().for_each(|change| self.change(change));
         }
-        origins
     }
 
     pub(super) fn tick_lost_chunks(&mut self) {

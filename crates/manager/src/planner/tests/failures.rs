@@ -294,6 +294,7 @@ fn the_loss_of_a_rack_under_many_volumes_is_committed_in_batches_that_the_store_
     let mut cluster = Cluster::empty(Settings { expect_servers: Some(60), ..Settings::default() });
     (0..60).for_each(|index| _ = cluster.add(&format!("rack-{}", index / 20), 4));
     cluster.until_replicated(seconds(60));
+    cluster.planner.upgrade.level = catena_types::FormatLevel::NEWEST;
     for volume in 0..8000 {
         cluster.planner.record_volume(volume, Lineage { lineage_id: 1, revision: 1 << 40 });
     }

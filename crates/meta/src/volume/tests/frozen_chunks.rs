@@ -201,6 +201,21 @@ fn a_file_that_a_rename_replaced_is_kept_for_the_last_two_backups_and_only_while
 }
 
 #[test]
+fn a_chunk_that_a_write_replaced_stays_kept_when_a_rename_replaces_its_file() {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    let inode = rig.make_written("file", 10);
+    let chunk = rig.volume.tree.inodes[&inode].layout.place(0).unwrap().chunk(inode, 0);
+    rig.ask(Request::KeepForBackup { is_complete: false }).unwrap();
+    let owned = rig.info(A, acquire(inode, Want::Own));
+    rig.call(A, commit(&owned, 20, AfterCommit::Release)).unwrap();
+    rig.make_written("draft", 10);
+    rig.call(A, rename((ROOT, "draft"), (ROOT, "file"))).unwrap();
+    rig.volume.change(Change::Inode { inode, record: None });
+    assert!(rig.volume.tree.is_kept_for_backups(chunk));
+}
+
+#[test]
 fn a_replaced_chunk_is_kept_for_a_backup_from_before_the_upgrade_was_finalised() {
     let mut rig = Rig::new();
     rig.volume.raise_format_level(FormatLevel(3));
