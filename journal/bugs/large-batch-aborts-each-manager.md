@@ -10,7 +10,7 @@ A successor plans the same batch.
 **Cause.** The planner bounds a batch at 2,048 records (`manager/src/planner/mod.rs`), and the store at 2 MiB (`store/src/batch.rs`).
 The records of departures and rollbacks grow with the number of volumes.
 
-**Fix.** A batch counts its records' bytes, and is full at a quarter of the store's limit. `catena restore table` had the same mistake, and now fills its batches by bytes too.
+**Fix.** A batch counts its records' bytes, and is full at half the store's limit. `catena restore table` had the same mistake, and now fills its batches by bytes too.
 
 **Cost.** Such a failure takes several commits.
 

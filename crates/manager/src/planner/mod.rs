@@ -120,7 +120,7 @@ use self::upgrade::Upgrade;
 const BATCH_RECORDS: usize = 2048;
 /// Likewise for the records' bytes, some of which grow with the number of volumes. The rest of the store's limit is for
 /// the keys and the last step.
-const BATCH_BYTES: usize = catena_store::MAX_BATCH_BYTES / 4;
+const BATCH_BYTES: usize = catena_store::MAX_BATCH_BYTES / 2;
 /// How long a chain keeps priority after a client asks for it. A client whose call is stuck asks several
 /// times in this span.
 const AWAITED_FOR: Duration = Duration::from_millis(500);
