@@ -102,7 +102,6 @@ def test_a_verdict_from_after_the_merge_does_not_clear_bytes_that_were_read_befo
     expect((found := attempt(read_file, there)) != OLD, f"a later read gives {summary(found)}")
 
 
-@known_issue("accepting-a-copy-accepts-its-original")
 @pytest.mark.parametrize("copied_chunks", [1, 2])
 def test_accepting_a_restored_copy_leaves_its_original_in_doubt(lab: Lab, copied_chunks: int) -> None:
     lab.up(cache_mib=0)

@@ -64,7 +64,6 @@ def test_the_doctor_finds_that_the_mounts_credentials_are_revoked(lab: Lab) -> N
     expect(eventually(lambda: problems() > before, 10), "the doctor finds no problem")
 
 
-@known_issue("fsck-misses-a-lost-end-in-a-snapshot")
 def test_fsck_names_a_snapshots_file_that_has_lost_its_end(lab: Lab) -> None:
     lab.up(cache_mib=0)
     log, kept = lab.path(0, "tree/log"), "tree/.snapshots/daily/log"

@@ -19,7 +19,7 @@ from harness import (
     wait_until,
     write_file,
 )
-from harness.older_copies import OTHERS, do_all_chains_wait, expect_contents_or_error, is_io_error, lose
+from harness.older_copies import OTHERS, do_all_chains_wait, expect_contents_or_error, is_io_error, listed, lose
 
 OLD, NEW, LOST = b"A" * 4096, b"N" * 4096, b"B" * 1000
 
@@ -68,7 +68,6 @@ def test_a_known_old_copy_that_is_ahead_of_the_others_serves_no_old_bytes(lab: L
     expect(found in (NEW, HUNG) or is_io_error(found), f"the file reads {summary(found)}")
 
 
-@known_issue("restored-copy-escapes-doubt")
 @pytest.mark.parametrize("fate", ["removed", "rewritten"])
 def test_a_restored_copy_is_in_doubt_although_its_original_has_gone(lab: Lab, fate: str) -> None:
     lab.up(cache_mib=0)
@@ -114,6 +113,25 @@ def test_an_open_logs_lost_records_do_not_become_zeros_once_it_is_accepted(lab: 
     attempt(append, NEW)
     attempt(os.close, log)
     expect_contents_or_error(there, LOST, len(OLD), len(LOST))
+
+
+def test_lost_appends_give_an_error_in_a_file_that_was_restored_from_a_snapshot(lab: Lab) -> None:
+    lab.up(cache_mib=0)
+    (tree := lab.path(0, "tree")).mkdir()
+    write_file(tree / "log", OLD)
+
+    def append_and_copy() -> None:
+        write_file(tree / "log", LOST, len(OLD))
+        lab.catena("snapshot", "create", tree, "daily")
+        lab.catena("snapshot", "restore", tree / ".snapshots/daily/log", lab.path(0, "copy"))
+        lab.catena("snapshot", "delete", tree, "daily")
+        (tree / "log").unlink()
+
+    lose(lab, append_and_copy)
+    assert lab.becomes_healthy()
+    lab.admin("accept", "--all")
+    expect_contents_or_error(lab.path(1, "copy"), LOST, len(OLD), len(LOST))
+    expect("/copy" in listed(lab, "missing"), "fsck does not say that bytes are missing")
 
 
 @known_issue("lost-appends-read-as-zeros")

@@ -30,7 +30,6 @@ from harness.older_copies import (
 OLD, NEW = b"A" * 4096, b"N" * 4096
 
 
-@known_issue("early-snapshot-is-needlessly-in-doubt")
 def test_a_snapshot_from_before_the_loss_can_be_read_however_many_have_followed(lab: Lab) -> None:
     lab.up(cache_mib=0)
     (tree := lab.path(0, "tree")).mkdir()

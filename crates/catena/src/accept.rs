@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use catena_meta::check::{Depth, Finding, Flaw};
 use catena_types::{Epoch, InodeId};
-use catena_wire::meta::{MAX_PAGE_ITEMS, Request, VolumeId};
+use catena_wire::meta::{MAX_PAGE_ITEMS, Request, SNAPSHOTS_DIRECTORY, VolumeId};
 use serde_json::json;
 
 use crate::cluster::{Address, Cluster, TIMEOUT};
@@ -45,6 +45,14 @@ pub fn run(options: &Options) -> Result<()> {
         );
     }
     files.retain(|file| options.path.is_empty() || options.path.iter().any(|path| is_below(file, path)));
+    let is_named = |path: &&String| options.path.iter().any(|named| Path::new(path).starts_with(named));
+    let unnamed = files.iter().flat_map(|file| paths(file)).filter(|path| is_live(path) && !is_named(path));
+    let unnamed = Vec::from_iter(unnamed.map(|path| printable(path).to_string()));
+    ensure!(
+        options.path.is_empty() || unnamed.is_empty(),
+        "nothing was changed. {}",
+        list("These files share chunks with those that you named. Name them too, or delete them", unnamed)
+    );
     let is_ordered = options.all || !options.path.is_empty();
     if is_ordered {
         accept(&cluster, &report.doubts_noticed, &files, options.all)?;
@@ -71,7 +79,15 @@ pub fn run(options: &Options) -> Result<()> {
 }
 
 fn is_below(file: &Finding, directory: &Path) -> bool {
-    file.path.iter().chain(&file.other_paths).any(|path| Path::new(path).starts_with(directory))
+    paths(file).any(|path| Path::new(path).starts_with(directory))
+}
+
+fn paths(file: &Finding) -> impl Iterator<Item = &String> {
+    file.path.iter().chain(&file.other_paths)
+}
+
+fn is_live(path: &str) -> bool {
+    path.split('/').all(|name| name.as_bytes() != SNAPSHOTS_DIRECTORY)
 }
 
 fn accept(

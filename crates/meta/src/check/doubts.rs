@@ -2,11 +2,11 @@
 //! chunks of dense files.
 //!
 //! A chunk is *short* if it lacks some of a dense file's bytes between two states of the volume, and those show that the file
-//! was not written in between.
+//! was not written in between. For a frozen chunk, the earlier state is enough.
 
 use std::collections::{BTreeMap, HashMap};
 
-use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Epoch, FilePart, InodeId, Place};
+use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Epoch, FilePart, InodeId, Place, Run};
 use catena_wire::meta::VolumeId;
 use catena_wire::storage::ChunkCopy;
 
@@ -19,6 +19,8 @@ pub struct Contents {
     trees: BTreeMap<VolumeId, Tree>,
     /// The size of each dense file that is not being written.
     dense: HashMap<InodeId, (u64, LastWrite)>,
+    /// By their creator: the frozen chunks of dense files, in snapshots or restored from them, each with the size of its file.
+    frozen: HashMap<InodeId, Vec<(Run, u64)>>,
 }
 
 impl Contents {
@@ -26,8 +28,29 @@ impl Contents {
         let at_rest =
             tree.inodes.iter().filter_map(|(inode, file)| Some((inode, at_rest(&tree, inode, file)?)));
         self.dense.extend(at_rest);
+        self.add_frozen(&tree);
         if tree.doubts.count() > 0 {
             self.trees.insert(volume, tree);
+        }
+    }
+
+    fn add_frozen(&mut self, tree: &Tree) {
+        for (&(inode, last), version) in &tree.snapshots.versions {
+            let snapshot = tree.snapshots.newest_holding(inode, ..=last).map(|id| &tree.snapshots.table[&id]);
+            let is_dense = snapshot.is_some_and(|snapshot| tree.was_dense(inode, snapshot));
+            for run in version.layout.runs().iter().filter(|_| is_dense) {
+                let creator = version.origins.inode(inode, run.generation);
+                self.frozen.entry(creator).or_default().push((run.clone(), version.record.size));
+            }
+        }
+        for (&inode, origins) in &tree.frozen.origins {
+            let Some(file) = tree.inodes.get(&inode) else { continue };
+            for run in file.layout.runs() {
+                let creator = origins.inode(inode, run.generation);
+                if creator != inode {
+                    self.frozen.entry(creator).or_default().push((run.clone(), file.dense_size()));
+                }
+            }
         }
     }
 
@@ -52,6 +75,14 @@ impl Contents {
         let part =
             self.dense.get(&copy.chunk.inode).map(|&(size, _)| FilePart::of(size, copy.chunk.index, true));
         part.is_some_and(|part| part.lacks_bytes(copy.length, CHUNK_BYTES))
+    }
+
+    pub fn is_short_and_frozen(&self, &ChunkCopy { chunk, length, .. }: &ChunkCopy) -> bool {
+        self.frozen.get(&chunk.inode).into_iter().flatten().any(|(run, size)| {
+            run.generation == chunk.generation
+                && run.indexes.contains(&chunk.index)
+                && FilePart::of(*size, chunk.index, true).lacks_bytes(length, CHUNK_BYTES)
+        })
     }
 
     /// For a chunk that looked short before the volume's state was `later`.

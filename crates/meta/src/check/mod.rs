@@ -198,12 +198,13 @@ impl Check<'_> {
             (Vec::from_iter(all.filter(|&it| self.covers(it, results))), AtomicUsize::new(0));
         let (inspector, progress, contents) = (self.inspector(), self.progress, &results.contents);
         let scans = in_parallel(&chains, THREADS, |&chain| {
-            let (mut scan, [mut unnamed, mut in_doubt, mut short]) =
-                (Scan::default(), [const { Vec::new() }; 3]);
+            let (mut scan, [mut unnamed, mut in_doubt, mut lost, mut short]) =
+                (Scan::default(), [const { Vec::new() }; 4]);
             let see = |copy: &ChunkCopy| {
                 let suspect = (chain, copy.chunk);
                 if expected.see(chain, copy.chunk) {
                     in_doubt.extend(contents.is_in_doubt(chain, copy).then_some(suspect));
+                    lost.extend(contents.is_short_and_frozen(copy).then_some(suspect));
                     short.extend(contents.looks_short(copy).then_some(suspect));
                 } else {
                     unnamed.push(suspect);
@@ -211,10 +212,10 @@ impl Check<'_> {
             };
             let outcome = inspector.scan(chain, &mut scan, see);
             progress(format!("{} of {} chains", done.fetch_add(1, Relaxed) + 1, chains.len()));
-            (chain, scan, [unnamed, in_doubt, short], outcome)
+            (chain, scan, [unnamed, in_doubt, lost, short], outcome)
         });
         let mut all_unnamed = Vec::new();
-        for (chain, scan, [unnamed, in_doubt, short], outcome) in scans {
+        for (chain, scan, [unnamed, in_doubt, lost, short], outcome) in scans {
             results.report.chunks += scan.chunks;
             results.report.copies += scan.copies;
             results.report.unchecked.extend(outcome.err().map(|error| (chain, error.to_string())));
@@ -222,6 +223,7 @@ impl Check<'_> {
                 .into_iter()
                 .for_each(|((flaw, chunk), targets)| results.add(flaw, Site { chain, chunk, targets }));
             in_doubt.into_iter().for_each(|suspect| results.add_chunk(Flaw::InDoubt, suspect));
+            lost.into_iter().for_each(|suspect| results.add_short(suspect));
             results.short.extend(short);
             all_unnamed.extend(unnamed);
         }
@@ -243,9 +245,8 @@ impl Check<'_> {
         }
         let mut state = self.state(volume)?;
         for (chain, chunk) in short {
-            let is_known = results.damaged.get(&Flaw::Missing).is_some_and(|it| it.contains(&chunk));
-            if !is_known && results.contents.is_short(&state.tree, chain, chunk) {
-                results.add_chunk(Flaw::Missing, (chain, chunk));
+            if results.contents.is_short(&state.tree, chain, chunk) {
+                results.add_short((chain, chunk));
             }
         }
         unnamed
@@ -313,6 +314,12 @@ impl Results {
 
     fn add_chunk(&mut self, flaw: Flaw, (chain, chunk): Suspect) {
         self.add(flaw, Site { chain, chunk, targets: Vec::new() });
+    }
+
+    fn add_short(&mut self, suspect: Suspect) {
+        if !self.damaged.get(&Flaw::Missing).is_some_and(|known| known.contains(&suspect.1)) {
+            self.add_chunk(Flaw::Missing, suspect);
+        }
     }
 
     /// A damaged chunk is blamed on the files that name it now, which need not include the file that created it.

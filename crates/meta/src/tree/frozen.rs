@@ -54,6 +54,14 @@ impl Tree {
         self.files_using(origin).map(|(_, layout)| layout).chain(preserved)
     }
 
+    /// The chunks of lower generations that `origin` created are frozen, or are named by restored files. Those outlast both the
+    /// snapshot and the origin's own use of the chunks.
+    pub fn shared_below(&self, origin: InodeId) -> u64 {
+        let origins = self.users_of(origin).filter_map(|user| self.frozen.origins.get(&user));
+        let bounds = origins.flat_map(|it| &it.0).filter(|it| it.inode == origin).map(|it| it.below);
+        bounds.fold(self.frozen_below(origin), u64::max)
+    }
+
     /// Whether any layout, live or preserved, names this chunk of `origin`.
     pub fn is_named(&self, origin: InodeId, index: u64, place: Place) -> bool {
         self.layouts_using(origin).any(|layout| layout.place(index) == Some(place))

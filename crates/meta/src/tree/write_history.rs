@@ -5,18 +5,20 @@
 //!
 //! Invariant: no answer is too early. Without a record, the answer is when the volume began to keep them, or else "now".
 
+use std::collections::BTreeSet;
+
 use catena_types::sabotage::Bug;
 use catena_types::{ChunkId, Epoch, InodeId};
 use serde::{Deserialize, Serialize};
 
 use super::views::View;
-use super::{Change, Inode, Tree};
+use super::{Change, Inode, Snapshot, Tree};
 
 /// Later than every revision: a write may be in progress.
 pub const NOW: u64 = u64::MAX;
-/// Beyond this many, a file's oldest snapshots count as having the age of a newer one.
+/// A file keeps this many besides those that its snapshots and their copies need.
 const MAX_MILESTONES: usize = 8;
-/// While a doubt is open, that could put a snapshot in doubt which has been readable so far.
+/// While a doubt is open, dropping one could put a chunk in doubt which has been readable so far.
 const MAX_MILESTONES_IN_DOUBT: usize = 128;
 
 /// Where a file's last write epoch ended, and its [`WritePattern`]. Every inode has one, so the two share a word. The default
@@ -108,21 +110,26 @@ impl Tree {
             (Some(milestone), _) => Some(milestone.last_write),
             _ if self.write_epochs.contains_key(&inode) && !Bug::OpenEpochUndoubted.is_on() => None,
             (None, Some(file)) => Some(file.last_write),
+            // It was written after its last milestone, and an earlier release saved none at its removal.
+            (None, None) if !self.milestones(inode).is_empty() => None,
             (None, None) => self.layouts_using(inode).next().map(|_| LastWrite::default()),
         }
     }
 
     /// Whether the file was dense when its snapshot was taken.
     pub fn is_dense_view(&self, view: &View) -> bool {
-        let after =
-            self.milestones(view.member).iter().find(|it| it.frozen_below >= view.snapshot.frozen_below);
-        let live = || self.inodes.get(&view.member).map(|file| file.last_write);
+        self.was_dense(view.member, view.snapshot)
+    }
+
+    pub fn was_dense(&self, member: InodeId, snapshot: &Snapshot) -> bool {
+        let after = self.milestones(member).iter().find(|it| it.frozen_below >= snapshot.frozen_below);
+        let live = || self.inodes.get(&member).map(|file| file.last_write);
         after.map(|it| it.last_write).or_else(live).is_some_and(LastWrite::is_dense)
     }
 
     /// The change that saves a live file's [`LastWrite`] before a write epoch begins, if a snapshot or a doubt needs it.
     pub fn milestone_before_write(&self, inode: InodeId, epoch: Epoch) -> Option<Change> {
-        let (file, frozen_below) = (self.inodes.get(&inode)?, self.frozen_below(inode));
+        let (file, frozen_below) = (self.inodes.get(&inode)?, self.shared_below(inode));
         let (saved_at, saved_below) =
             self.milestones(inode).last().map(|it| (it.epoch, it.frozen_below)).unwrap_or_default();
         let has_new_doubt = self.doubts.last_noticed() > saved_at && !file.layout.is_empty();
@@ -135,7 +142,7 @@ impl Tree {
         let milestone =
             Milestone { epoch, frozen_below: u64::MAX, last_write: self.inodes.get(&inode)?.last_write };
         let is_saved =
-            self.milestones(inode).last().is_some_and(|it| it.frozen_below >= self.frozen_below(inode));
+            self.milestones(inode).last().is_some_and(|it| it.frozen_below >= self.shared_below(inode));
         (self.layouts_using(inode).nth(1).is_some() && !is_saved)
             .then(|| self.with_milestone(inode, milestone))
     }
@@ -146,17 +153,30 @@ impl Tree {
         milestones.push(milestone);
         let limit = if self.doubts.count() > 0 { MAX_MILESTONES_IN_DOUBT } else { MAX_MILESTONES };
         while milestones.len() > limit {
+            let spare = self.spare_milestones(inode, milestones);
+            if spare.len() < limit {
+                break;
+            }
             let is_for_doubt = |&position: &usize| {
                 let after =
                     position.checked_sub(1).map(|before| milestones[before].epoch).unwrap_or_default();
                 self.doubts.noticed().any(|epoch| after < epoch && epoch <= milestones[position].epoch)
             };
-            let position = (0..limit).find(|it| !is_for_doubt(it)).unwrap_or(0);
+            let position = spare.iter().copied().find(|it| !is_for_doubt(it)).unwrap_or(spare[0]);
             let (dropped, next) =
                 (milestones.remove(position).last_write, &mut milestones[position].last_write);
             *next = next.at_most(dropped.pattern());
         }
         Change::WriteHistory { inode, history: Some(history) }
+    }
+
+    /// The positions of the milestones that date no layout's newest chunks, except for the last position.
+    fn spare_milestones(&self, inode: InodeId, milestones: &[Milestone]) -> Vec<usize> {
+        let newest =
+            self.layouts_using(inode).filter_map(|it| it.runs().iter().map(|run| run.generation).max());
+        let needed = newest.map(|generation| milestones.partition_point(|it| it.frozen_below <= generation));
+        let needed = BTreeSet::from_iter(needed);
+        (0..milestones.len() - 1).filter(|position| !needed.contains(position)).collect()
     }
 
     fn milestones(&self, inode: InodeId) -> &[Milestone] {

@@ -184,10 +184,9 @@ impl Volume {
         // A rollback treats all chunks of a generation alike, and a writer may have unpublished chunks on any chain.
         let runs = tree.layouts_using(inode).flat_map(|layout| layout.runs());
         let published = runs.flat_map(|run| run.chains().map(|chain| (chain, run.generation, u64::MAX)));
-        let open = tree
-            .write_epochs
-            .get(&inode)
-            .filter(|_| tree.is_being_written(inode) || tree.proposals.contains_key(&inode));
+        let open = tree.write_epochs.get(&inode).filter(|_| {
+            tree.is_being_written(inode) || tree.proposals.contains_key(&inode) || self.jobs.is_busy(inode)
+        });
         let unpublished = open
             .into_iter()
             .flat_map(|it| tree.doubts.chains.keys().map(|&chain| (chain, it.epoch.0, u64::MAX)));

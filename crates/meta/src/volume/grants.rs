@@ -64,6 +64,7 @@ impl Volume {
         }
         if want == Want::Status {
             self.recall_ranges_past_end(inode)?;
+            self.await_failed_extension(inode)?;
             self.touch_if_leased(inode, |volume, holder| !volume.tree.is_expired(holder));
         }
         let status = if want == Want::Status { self.owners_status(context, inode)? } else { None };

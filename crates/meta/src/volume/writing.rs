@@ -13,6 +13,7 @@
 //! A frozen chunk is never patched. An owner replaces it with a copy, and so does a repair. A shared write epoch has no
 //! frozen chunk from the end of the file on, and a shared writer that meets one elsewhere must become the owner.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use catena_types::{
@@ -93,6 +94,14 @@ impl Volume {
             return Ok(());
         }
         self.recall_unless(inode, Right::MODES, |_, client| leaving == Some(client))
+    }
+
+    /// For a `stat`. A failed write past the end takes effect after all if another that its client has in flight grows the file over it.
+    pub(super) fn await_failed_extension(&mut self, inode: InodeId) -> Attempt {
+        let mut holders = BTreeSet::new();
+        let is_undecided = self.tree.taint(inode) == Taint::Suspect
+            && self.tree.reservations_in(inode, 0..u64::MAX).any(|(_, holder)| !holders.insert(holder));
+        if is_undecided { self.await_reservations(inode, 0..u64::MAX) } else { Ok(()) }
     }
 
     /// Begins a write epoch of ownership in a file that has no write epoch.

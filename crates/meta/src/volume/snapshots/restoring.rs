@@ -9,7 +9,7 @@ use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Error, Kind, NewInode};
 
 use super::space::by_origin;
-use crate::tree::{Change, Record};
+use crate::tree::{Change, LastWrite, Record, WritePattern};
 use crate::volume::{Attempt, Volume};
 
 impl Volume {
@@ -27,6 +27,7 @@ impl Volume {
             return Err(Error::Invalid.into());
         }
         let (old, layout) = (source.record.clone(), source.layout.clone());
+        let is_dense = self.tree.is_dense_view(&source);
         let mut origins = self.tree.origins_of_view(&source);
         let parts = by_origin(view, &origins, &layout).into_iter();
         let retained = Vec::from_iter(
@@ -51,6 +52,9 @@ impl Volume {
         if !layout.is_empty() {
             self.change(Change::Origins { inode, origins: Some(origins) });
             self.change(Change::Layout { inode, unbound: 0..0, bound: layout });
+        }
+        if is_dense {
+            self.change(Change::LastWrite { inode, last_write: LastWrite::new(0, WritePattern::Dense) });
         }
         for (name, value) in xattrs {
             self.change(Change::Xattr { inode, name, value: Some(value) });

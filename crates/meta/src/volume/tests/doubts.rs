@@ -1,5 +1,6 @@
 use catena_types::{ChainRollbacks, ChainVersion, Rollback};
 
+use super::writing::shared_file;
 use super::*;
 use crate::restore::STORAGE_LEASE_ENDS_AFTER;
 use crate::volume::leases::Right;
@@ -46,4 +47,24 @@ fn a_cache_that_was_filled_before_the_replicas_knew_of_a_rollback_is_recalled() 
         rig.pass(STORAGE_LEASE_ENDS_AFTER + 2 * TICK);
         assert_eq!(rig.volume.leases.holders_of(inode, Right::Cached).any(|it| it == B), stays);
     }
+}
+
+#[test]
+fn a_chunk_that_is_being_created_for_writers_who_have_left_is_in_doubt() {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    let (inode, epoch) = shared_file(&mut rig);
+    rig.send(A, Operation::Reserve { inode, epoch, bytes: CHUNK..CHUNK + 1 });
+    rig.settle();
+    for client in [A, B] {
+        rig.call(client, Operation::Leave).unwrap();
+        rig.peers.remove(&client);
+    }
+    let created = striped(1..2, epoch.0);
+    let place = created.place(1).unwrap();
+    let query = DoubtQuery::new(place.chain, ChainVersion(1).next_rollback(), place.chunk(inode, 1));
+    tell(&mut rig, query, false);
+    rig.pass(2 * STORAGE_LEASE_ENDS_AFTER);
+    rig.finish(Ok(created));
+    assert!(matches!(rig.volume.judge(query), Ok(Verdict::InDoubt { .. })));
 }

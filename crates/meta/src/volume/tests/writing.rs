@@ -448,3 +448,20 @@ fn the_times_cover_the_writes_under_a_range_lease_and_stop_once_its_holder_has_e
     assert!(rig.volume.tree.is_leased(inode, 10));
     assert_eq!(times(&mut rig), at_expiry);
 }
+
+#[test]
+fn a_stat_waits_while_a_failed_write_may_still_be_published_by_the_next() {
+    let mut rig = Rig::new();
+    let (inode, epoch) = shared_file(&mut rig);
+    let (failed, next) = (CHUNK + 100..CHUNK + 200, CHUNK + 200..CHUNK + 300);
+    rig.send(A, Operation::Reserve { inode, epoch, bytes: failed });
+    rig.settle();
+    rig.finish(Ok(striped(1..5, epoch.0)));
+    rig.call(A, Operation::Reserve { inode, epoch, bytes: next.clone() }).unwrap();
+    let (serial, names, mode, forget, follows, writer_report) = Default::default();
+    rig.release(A, Release { inode, serial, names, mode, forget, abandon: true, follows, writer_report });
+    let stat = rig.send(C, acquire(inode, Want::Status));
+    assert_eq!(rig.answer(stat), None);
+    rig.call(A, Operation::FinishWrite { inode, reserved: Some(next.clone()) }).unwrap();
+    assert_eq!(info(rig.answer(stat).unwrap()).attributes.size, next.end);
+}
