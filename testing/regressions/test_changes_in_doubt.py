@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from collections.abc import Callable
 
 import pytest
 from harness import (
@@ -150,7 +151,6 @@ def test_a_fenced_hosts_write_does_not_land_after_the_chain_has_lost_the_fence(l
     expect_contents_or_error(there, NEW if is_replaced else OLD)
 
 
-@known_issue("sync-succeeds-on-a-file-in-doubt")
 @pytest.mark.parametrize("written", ["synced", "unsynced"])
 def test_a_checkpoint_whose_bytes_the_chains_have_lost_cannot_be_published(lab: Lab, written: str) -> None:
     lab.up(cache_mib=0)
@@ -176,3 +176,36 @@ def test_a_checkpoint_whose_bytes_the_chains_have_lost_cannot_be_published(lab: 
     if not is_io_error(attempt(publish)):
         found = attempt(read_file, lab.path(1, "checkpoint"))
         expect(found == data, f"the published file reads {summary(found)}")
+
+
+def test_each_call_that_publishes_a_file_fails_only_while_the_file_is_in_doubt(lab: Lab) -> None:
+    lab.up(cache_mib=0)
+    (step := lab.path(0, "step")).mkdir()
+    closed, synced, held, intact = (step / name for name in ["closed", "synced", "held", "intact"])
+    for path in closed, synced, held, intact:
+        write_file(path, OLD)
+    files = []
+
+    def overwrite() -> None:
+        write_file(closed, NEW, 0)
+        files.extend(os.open(path, os.O_WRONLY) for path in [synced, held])
+        for file in files:
+            write_and_sync(file, NEW)
+
+    lose(lab, overwrite)
+    calls: dict[str, Callable[[], object]] = {
+        "close": lambda: os.close(files[1]),
+        "fsync": lambda: os.fsync(files[0]),
+        "link": lambda: os.link(closed, step / "linked"),
+        "rename": lambda: lab.path(1, "step/closed").rename(lab.path(1, "step/renamed")),
+        "directory's rename": lambda: step.rename(lab.path(0, "done")),
+    }
+    for path in closed, synced, held:
+        assert is_io_error(attempt(read_file, path, 0, 1))
+    for name, call in calls.items():
+        expect(is_io_error(outcome := attempt(call, seconds=60)), f"the {name} gives {summary(outcome)}")
+    step.rename(step := lab.path(0, "aside"))
+    write_file(step / "closed", LATE, 0)
+    write_file(step / "intact", LATE, 1)
+    for name in "closed", "intact":
+        (step / name).rename(lab.path(0, name))

@@ -42,6 +42,11 @@ pub enum Subject {
 pub type Cleared = HashMap<(ChainId, Subject), (Era, ChainVersion)>;
 
 impl ChunkClient {
+    /// Rises whenever this client learns of a rollback.
+    pub fn rollbacks_seen(&self) -> u64 {
+        self.0.table.view().rollbacks_seen
+    }
+
     /// The chains that have ever been rolled back, each with its latest known version.
     pub fn rolled_back_chains(&self) -> Vec<(ChainId, ChainVersion)> {
         self.0.table.view().rolled_back.iter().map(|(&chain, &version)| (chain, version)).collect()

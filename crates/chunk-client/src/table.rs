@@ -46,6 +46,7 @@ pub struct View {
     learned: HashMap<ChainId, Moment>,
     /// The version of each chain that has ever been rolled back.
     pub rolled_back: BTreeMap<ChainId, ChainVersion>,
+    pub rollbacks_seen: u64,
     pub avoid: HashSet<TargetId>,
     pub slow: HashSet<TargetId>,
     pub full_chains: HashSet<ChainId>,
@@ -88,7 +89,9 @@ impl View {
             return;
         }
         *self.by_copies.entry(row.copies()).or_default() += 1;
-        self.rolled_back.extend(row.version().last_rollback().map(|_| (id, row.version())));
+        if let Some(rollback) = row.version().last_rollback() {
+            self.rollbacks_seen += u64::from(self.rolled_back.insert(id, row.version()) < Some(rollback));
+        }
         let replaced = self.chains.replace(id, row);
         if let Some(replaced) = &replaced {
             *self.by_copies.entry(replaced.copies()).or_default() -= 1;

@@ -3,7 +3,7 @@
 //! Opening a file needs no call to meta if this client has a hold on it. The hold keeps the file alive, whoever unlinks
 //! it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Operation, Reply, Serial, Want};
@@ -88,9 +88,18 @@ impl Client {
     /// Makes all of this client's writes and mapped stores durable. Fails for as long as a file has dropped writes that no sync of that
     /// file has reported.
     pub fn sync_all(&self) -> Result<()> {
-        let core = &self.core;
+        let (core, doubt) = (&self.core, OnceLock::new());
         core.drop_pages_of(|state| state.needs_drop_to_sync())?;
-        core.for_each_written(|inode| core.committing(inode, &mut inode.state.lock(), Core::sync))?;
+        core.for_each_written(|inode| {
+            let state = &mut inode.state.lock();
+            let is_written = state.mode.epoch().is_some();
+            core.committing(inode, state, Core::sync)?;
+            if is_written && let Err(error) = core.check_not_in_doubt(inode, state) {
+                doubt.get_or_init(|| error);
+            }
+            Ok(())
+        })?;
+        doubt.into_inner().map_or(Ok(()), Err)?;
         core.check_no_error_to_report()
     }
 
@@ -163,7 +172,8 @@ impl Client {
             *file.known_loss.lock() = *serial;
         }
         outcome?;
-        dropped?.map_or(Ok(()), |_| Err(meta::Error::DroppedWrites.into()))
+        dropped?.map_or(Ok(()), |_| Err(meta::Error::DroppedWrites))?;
+        self.core.check_not_in_doubt(inode, state)
     }
 
     /// For each `close(2)`: as [`Client::sync_own_writes`] if the handle may write, except that an error is left for the next
@@ -338,7 +348,8 @@ impl Core {
             core.sync_to_close(inode, state, closing)
         })?;
         file.inode.withdraw_as_writer(state);
-        file.check_safe(state)
+        file.check_safe(state)?;
+        self.check_not_in_doubt(&file.inode, state)
     }
 
     /// If this is the file's only writable handle, the commit that publishes its writes also gives up ownership. That

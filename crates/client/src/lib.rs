@@ -29,6 +29,7 @@ mod budget;
 mod chunk_io;
 mod client;
 mod data_cache;
+mod doubts;
 mod error;
 mod execution;
 mod file;

@@ -85,6 +85,7 @@ impl Metrics {
             | Reserve { .. }
             | FinishWrite { .. }
             | Sync { .. }
+            | CheckDoubts { .. }
             | SetAppender { .. }
             | SetWriter { .. }
             | ResumeWriting { .. } => 2,

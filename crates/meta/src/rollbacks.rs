@@ -1,23 +1,32 @@
-//! Tells a volume of the chains that have been rolled back, and lets the leader's own reads and writes ask it about chunks.
+//! Tells a volume of the chains that have been rolled back, inspects chunks on them for it, and lets the leader's own reads and writes ask it about chunks.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_chunk_client::Arbiter;
+use catena_chunk_client::{Arbiter, Deadline, Error, Piece};
 use catena_types::Era;
 use catena_wire::manager::{MAX_CHAINS_ASKED, Request, Response};
 use catena_wire::meta::{DoubtQuery, Verdict, VolumeId};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::term::Term;
+use crate::volume::Volume;
+use crate::worker::in_parallel;
 
 /// Calls on a chain that has just been rolled back wait for this.
 const INTERVAL: Duration = Duration::from_millis(200);
 const TIMEOUT: Duration = Duration::from_secs(2);
+const INSPECTING_THREADS: usize = 32;
 
-/// Never returns. It asks the manager only when the chain table shows a change.
+/// Never returns.
 pub async fn follow(term: &Arc<Term>, volume: VolumeId) {
     term.await_witnesses().await;
+    tokio::join!(learn_for_ever(term, volume), inspect_for_ever(term));
+}
+
+/// Asks the manager only when the chain table shows a change.
+async fn learn_for_ever(term: &Arc<Term>, volume: VolumeId) {
     loop {
         for chains in term.chunks.rolled_back_chains().chunks(MAX_CHAINS_ASKED) {
             let wanted = term.with_volume(|volume| {
@@ -34,6 +43,39 @@ pub async fn follow(term: &Arc<Term>, volume: VolumeId) {
         }
         sleep(INTERVAL).await;
     }
+}
+
+async fn inspect_for_ever(term: &Arc<Term>) {
+    loop {
+        term.inspections_wanted.notified().await;
+        let (term, (done, ended)) = (term.clone(), oneshot::channel());
+        let work = move || {
+            inspect(&term);
+            _ = done.send(());
+        };
+        // If no thread can be had, the waiting calls ask again.
+        _ = std::thread::Builder::new().name("inspect".into()).spawn(work);
+        _ = ended.await;
+    }
+}
+
+/// Finds out which of the chunks that syncs and renames wait for are in doubt. A chain that does not answer is left for the next time.
+fn inspect(term: &Arc<Term>) {
+    let ((began, sites), arbiter) = (term.with_volume(Volume::begin_inspections), OwnVolume(term));
+    let inspect = |&(chain, chunk): &_| {
+        let deadline = Deadline::within(TIMEOUT).judged_by(&arbiter);
+        match term.chunks.read(&mut [Piece::new(chain, chunk, 0, &mut [])], deadline) {
+            Ok(_) => Some(((chain, chunk), false)),
+            Err(Error::InDoubt { .. } | Error::Corrupt { .. } | Error::Abandoned(_)) => {
+                Some(((chain, chunk), true))
+            }
+            Err(_) => None,
+        }
+    };
+    let by_chain = Vec::from_iter(sites.chunk_by(|one, next| one.0 == next.0));
+    let found =
+        in_parallel(&by_chain, INSPECTING_THREADS, |sites| Vec::from_iter(sites.iter().map_while(inspect)));
+    term.with_volume(|volume| volume.end_inspections(began, found.into_iter().flatten()));
 }
 
 /// Asks the volume that this server leads.

@@ -57,6 +57,7 @@ pub struct Term {
     awaits_witnesses: AtomicBool,
     /// A witness has seen changes that this leader lacks.
     contradicted: Notify,
+    pub inspections_wanted: Notify,
     /// The manager has found that the volume's chunks take far more than its quota.
     pub is_overfull: AtomicBool,
 }
@@ -122,6 +123,7 @@ impl Term {
             began: Moment::now(),
             awaits_witnesses,
             contradicted: Notify::new(),
+            inspections_wanted: Notify::new(),
             is_overfull: AtomicBool::new(false),
         })
     }
@@ -290,6 +292,9 @@ impl Term {
                 }
                 Output::Job(job) => jobs.push(job),
             }
+        }
+        if state.volume.wants_inspections() {
+            self.inspections_wanted.notify_one();
         }
         let wants_commit = state.volume.wants_commit();
         drop(state);

@@ -58,6 +58,7 @@ pub(crate) struct Session {
     calls: Arc<Mutex<Calls>>,
     /// The latest position in any reply. Each join carries it, so that a leader on an old copy of the store stops.
     seen: Mutex<Option<(LogPosition, Option<catena_wire::Signature>)>>,
+    pub rollbacks: crate::doubts::RollbackCounts,
     /// Locked after an inode's state, never before.
     pub views: parking_lot::RwLock<crate::names::view_cache::ViewCache>,
 }
@@ -110,6 +111,7 @@ impl Session {
             max_holds: AtomicU32::new(u32::MAX),
             calls: Arc::default(),
             seen: Mutex::default(),
+            rollbacks: Default::default(),
             views: Default::default(),
         }
     }
@@ -459,6 +461,7 @@ fn changes_nothing(operation: &Operation) -> bool {
             | AwaitAppends { .. }
             | AwaitFence { .. }
             | Sync { .. }
+            | CheckDoubts { .. }
             | SetAppender { .. }
             | SetWriter { .. }
             | Open { .. }

@@ -209,6 +209,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::FollowSize { .. }
         | Operation::ConfirmSize { .. }
         | Operation::Sync { .. }
+        | Operation::CheckDoubts { .. }
         | Operation::TestLock { .. } => Ok(()),
         // Even a shared lock would keep out, for ever, a writer that wants an exclusive one.
         Operation::Lock { .. } => Err(Error::MayNotLock),

@@ -358,6 +358,9 @@ impl Volume {
                 let loss = self.sync(waiter, *inode)?.loss_to_report(*known_loss);
                 return Ok(loss.map_or(Reply::Done, Reply::DroppedWrites));
             }
+            Operation::CheckDoubts { inode, rollbacks } => {
+                return self.check_doubts(waiter, *inode, rollbacks);
+            }
             Operation::ClearDroppedWrites { inode, serial } => {
                 self.record_loss_reported(*inode, *serial)?;
                 return Ok(Reply::Done);

@@ -14,6 +14,7 @@ use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, InodeI
 use catena_wire::meta::{DoubtQuery, Error, Verdict};
 
 use super::Volume;
+use super::inspections::Inspections;
 use super::leases::Right;
 use crate::restore::STORAGE_LEASE_ENDS_AFTER;
 use crate::tree::{Cause, Change, Doubt};
@@ -33,6 +34,7 @@ pub struct DoubtState {
     announced_by: Option<Moment>,
     /// The cached leases that were granted before this epoch may cover such bytes.
     announced: Epoch,
+    pub(super) inspections: Inspections,
 }
 
 #[derive(Debug)]
@@ -228,6 +230,9 @@ impl Volume {
             let mut doubts = self.tree.doubts.chains[&chain].clone();
             doubts.open.retain(|doubt| !is_closed(chain, doubt));
             self.change(Change::Doubts { chain, doubts });
+        }
+        if self.tree.doubts.count() == 0 {
+            self.doubt_state.inspections = Inspections::default();
         }
     }
 }

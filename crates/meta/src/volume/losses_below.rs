@@ -1,6 +1,6 @@
 //! A directory's rename reports the writes that have been lost below it, since programs publish a checkpoint in that way.
 //!
-//! It fails once for each file that has dropped writes, or a silent writer with unsynced ones. A repeat succeeds, so that a job that has
+//! It fails once for each file that has dropped writes, a chunk in doubt, or a silent writer with unsynced ones. A repeat succeeds, so that a job that has
 //! been restarted can set its old directory aside. The files keep their own errors, and no lease is taken.
 //!
 //! The reports are not stored, so a new leader makes them again.
@@ -12,7 +12,7 @@ use catena_wire::meta::{Error, Kind, Name, Reply};
 
 use super::waiters::Waiter;
 use super::{Attempt, Volume};
-use crate::tree::Tree;
+use crate::tree::{Link, Tree};
 
 const MAX_LISTED: usize = 64;
 /// Beyond this, the earlier reports are forgotten, and so made again.
@@ -24,19 +24,29 @@ pub type ReportedLosses = BTreeMap<(InodeId, InodeId), Name>;
 impl Tree {
     /// Those of `wanted` that lie below a directory, each with a path. Files do not know their parents, so this walks the tree.
     fn find_below(&self, top: InodeId, wanted: &BTreeSet<InodeId>) -> BTreeMap<InodeId, Name> {
-        let (mut found, mut directories) = (BTreeMap::new(), vec![top]);
-        // In a damaged log, directories may form a cycle.
-        for _ in 0..self.inodes.len() {
-            let Some(directory) = directories.pop().filter(|_| found.len() < wanted.len()) else { break };
-            for (_, link) in self.entries_from(directory, 0) {
-                if link.kind == Kind::Directory {
-                    directories.push(link.inode);
-                } else if wanted.contains(&link.inode) {
-                    found.entry(link.inode).or_insert_with(|| self.path(directory, &link.name));
-                }
-            }
+        let (mut found, mut links) = (BTreeMap::new(), self.links_below(top));
+        while found.len() < wanted.len()
+            && let Some((directory, link)) = links.find(|(_, link)| wanted.contains(&link.inode))
+        {
+            found.entry(link.inode).or_insert_with(|| self.path(directory, &link.name));
         }
         found
+    }
+
+    /// The entries below a directory that are no directories, each with its parent.
+    fn links_below(&self, top: InodeId) -> impl Iterator<Item = (InodeId, &Link)> {
+        let mut directories = vec![top];
+        let visit_next = move || {
+            let directory = directories.pop()?;
+            let (below, files): (Vec<_>, Vec<_>) = self
+                .entries_from(directory, 0)
+                .map(|(_, link)| link)
+                .partition(|link| link.kind == Kind::Directory);
+            directories.extend(below.iter().map(|link| link.inode));
+            Some(files.into_iter().map(move |link| (directory, link)))
+        };
+        // In a damaged log, directories may form a cycle.
+        std::iter::from_fn(visit_next).take(self.inodes.len()).flatten()
     }
 }
 
@@ -53,6 +63,11 @@ impl Volume {
         }
         let (mut lost, mut wanted) = self.files_at_risk(waiter);
         lost.extend(failed);
+        if self.tree.doubts.count() > 0 {
+            let links = moved.iter().flat_map(|&directory| self.tree.links_below(directory));
+            let files = Vec::from_iter(links.map(|(_, link)| link.inode));
+            lost.extend(self.files_in_doubt(waiter, &files)?);
+        }
         wanted.extend(&lost);
         let mut found = ReportedLosses::new();
         for &directory in moved {

@@ -45,6 +45,7 @@ mod gaps;
 mod garbage;
 mod grants;
 mod holders;
+mod inspections;
 mod jobs;
 mod journal;
 mod leases;

@@ -55,7 +55,7 @@ impl Volume {
         match self.sync(waiter, inode)?.dropped {
             // An older client could never clear the error.
             Some(_) if self.knows_sync_states(waiter.client) => Err(Error::DroppedWrites.into()),
-            _ => Ok(()),
+            _ => self.check_not_in_doubt(waiter, inode),
         }
     }
 

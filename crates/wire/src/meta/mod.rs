@@ -857,6 +857,14 @@ pub enum Operation {
         /// The directory whose rename has failed.
         directory: InodeId,
     },
+    /// Fails with [`Error::Damaged`] if a published chunk of the file is in doubt. Otherwise it is answered with
+    /// [`Reply::NotInDoubt`]. Since protocol version 10.
+    CheckDoubts {
+        /// The file that has been synced.
+        inode: InodeId,
+        /// The versions of chains that have been rolled back, unless the volume is known to have heard of that.
+        rollbacks: Vec<(ChainId, catena_types::ChainVersion)>,
+    },
 }
 
 impl Operation {
@@ -1103,6 +1111,13 @@ pub enum Reply {
     Witnesses(Vec<String>),
     /// Answers [`Request::Grafts`], with each graft's path from this volume's root.
     Grafts(Vec<(VolumeId, Name)>),
+    /// The answer to [`Operation::CheckDoubts`].
+    NotInDoubt {
+        /// The volume has heard of all the rollbacks in the call.
+        knows_rollbacks: bool,
+        /// Other files may be in doubt, and so may this one once more of it is published.
+        has_doubts: bool,
+    },
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

@@ -458,8 +458,21 @@ fn a_stat_waits_while_a_failed_write_may_still_be_published_by_the_next() {
     rig.settle();
     rig.finish(Ok(striped(1..5, epoch.0)));
     rig.call(A, Operation::Reserve { inode, epoch, bytes: next.clone() }).unwrap();
-    let (serial, names, mode, forget, follows, writer_report) = Default::default();
-    rig.release(A, Release { inode, serial, names, mode, forget, abandon: true, follows, writer_report });
+    let (serial, names, mode, forget, follows, writer_report, long_write_report) = Default::default();
+    rig.release(
+        A,
+        Release {
+            inode,
+            serial,
+            names,
+            mode,
+            forget,
+            abandon: true,
+            follows,
+            writer_report,
+            long_write_report,
+        },
+    );
     let stat = rig.send(C, acquire(inode, Want::Status));
     assert_eq!(rig.answer(stat), None);
     rig.call(A, Operation::FinishWrite { inode, reserved: Some(next.clone()) }).unwrap();

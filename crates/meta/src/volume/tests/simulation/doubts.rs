@@ -70,6 +70,10 @@ impl World {
     }
 
     pub(super) fn check_doubts(&mut self) {
+        if self.volume.wants_inspections() {
+            let (began, sites) = self.volume.begin_inspections();
+            self.volume.end_inspections(began, sites.into_iter().map(|site| (site, false)));
+        }
         let (tree, doubts) = (self.standby.tree(), &mut self.doubts);
         self.chains.learn_sizes(tree);
         for (inode, file) in tree.inodes.iter() {

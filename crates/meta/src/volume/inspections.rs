@@ -1,0 +1,114 @@
+//! No sync, rename or link succeeds on a file that has a chunk in doubt, because a job would take that for a saved checkpoint.
+//!
+//! The tree knows only which chunks a doubt *concerns*. Such a chunk is intact if it has been replaced since, or is complete in a
+//! file that was only appended to. So the call waits for an *inspection*, in which the leader reads the chunk as a host would.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catena_types::{ChainId, ChainVersion, ChunkId, InodeId};
+use catena_wire::meta::{Error, Reply, Serial, Verdict};
+
+use super::waiters::Waiter;
+use super::writing::indexes;
+use super::{Attempt, AttemptError, Volume};
+use crate::tree::Tree;
+
+/// A chunk, and the chain that stores it.
+pub type Site = (ChainId, ChunkId);
+
+/// The chunks to inspect, and what is known of those that have been.
+#[derive(Debug, Default)]
+pub struct Inspections {
+    wanted: BTreeSet<Site>,
+    /// When each chunk's last inspection began, and whether it found the chunk in doubt.
+    found: BTreeMap<Site, (Serial, bool)>,
+}
+
+impl Tree {
+    /// The chunks of a live file that may be in doubt.
+    fn concerned_chunks(&self, inode: InodeId) -> Vec<Site> {
+        let Some(file) = self.file(inode).ok().filter(|_| self.doubts.count() > 0) else { return Vec::new() };
+        let (origins, end) = (self.origins(inode), indexes(&(0..file.record.size)).end);
+        let older = file.layout.runs().iter().filter(|run| run.generation < self.doubts.last_noticed().0);
+        let places =
+            older.flat_map(|run| (run.indexes.start..run.indexes.end.min(end)).map(|it| (it, run.place(it))));
+        let sites = places.map(|(index, place)| (place.chain, origins.chunk(inode, place, index)));
+        sites
+            .filter(|&(chain, chunk)| matches!(self.verdict(chain, chunk), Verdict::InDoubt { .. }))
+            .collect()
+    }
+}
+
+impl Volume {
+    /// For a sync. Its client may have heard of `rollbacks` before this leader has.
+    pub(super) fn check_doubts(
+        &mut self,
+        waiter: &Waiter,
+        inode: InodeId,
+        rollbacks: &[(ChainId, ChainVersion)],
+    ) -> Attempt<Reply> {
+        let unknown = rollbacks.iter().filter(|&&(chain, version)| !self.tree.doubts.knows(chain, version));
+        let unknown = BTreeSet::from_iter(unknown.map(|&(chain, _)| chain));
+        if !unknown.is_empty()
+            && self
+                .tree
+                .file(inode)
+                .is_ok_and(|file| file.layout.chains().iter().any(|it| unknown.contains(it)))
+        {
+            return Err(self.wait_for_time());
+        }
+        self.check_not_in_doubt(waiter, inode)?;
+        Ok(Reply::NotInDoubt {
+            knows_rollbacks: unknown.is_empty(),
+            has_doubts: self.tree.doubts.count() > 0,
+        })
+    }
+
+    pub(super) fn check_not_in_doubt(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
+        if self.files_in_doubt(waiter, &[inode])?.is_empty() { Ok(()) } else { Err(Error::Damaged.into()) }
+    }
+
+    pub(super) fn files_in_doubt(&mut self, waiter: &Waiter, files: &[InodeId]) -> Attempt<Vec<InodeId>> {
+        let (found, noticed) = (&self.doubt_state.inspections.found, self.tree.doubts.last_noticed());
+        let is_in_doubt = |site: &Site| match *found.get(site)? {
+            // The chunk may have been replaced after an earlier inspection.
+            (began, true) => (began > waiter.arrived).then_some(true),
+            (began, false) => (began.0 > noticed.0).then_some(false),
+        };
+        let (mut in_doubt, mut unknown) = (Vec::new(), Vec::new());
+        for &file in files {
+            let sites = self.tree.concerned_chunks(file);
+            if sites.iter().any(|site| is_in_doubt(site) == Some(true)) {
+                in_doubt.push(file);
+            } else {
+                unknown.extend(sites.into_iter().filter(|site| is_in_doubt(site).is_none()));
+            }
+        }
+        if unknown.is_empty() {
+            return Ok(in_doubt);
+        }
+        self.doubt_state.inspections.wanted.extend(unknown);
+        Err(self.wait_for_time())
+    }
+
+    /// Whether a call waits for [`Self::begin_inspections`].
+    pub fn wants_inspections(&self) -> bool {
+        !self.doubt_state.inspections.wanted.is_empty()
+    }
+
+    /// The chunks that calls are waiting for, and the serial to pass to [`Self::end_inspections`].
+    pub fn begin_inspections(&mut self) -> (Serial, Vec<Site>) {
+        (self.next_serial(), Vec::from_iter(self.doubt_state.inspections.wanted.iter().copied()))
+    }
+
+    /// Takes whether each chunk is in doubt. Calls ask again for those that are left out.
+    pub fn end_inspections(&mut self, began: Serial, found: impl IntoIterator<Item = (Site, bool)>) {
+        let inspections = &mut self.doubt_state.inspections;
+        inspections.found.extend(found.into_iter().map(|(site, is_in_doubt)| (site, (began, is_in_doubt))));
+        inspections.wanted.clear();
+        if let AttemptError::Wait(parked_on) = self.wait_for_time() {
+            self.waiters.wake(parked_on);
+        }
+        self.run();
+    }
+}
