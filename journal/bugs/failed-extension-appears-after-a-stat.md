@@ -1,6 +1,6 @@
 # A failed write past the end of a file can appear after a `stat` has missed it
 
-**Status:** open. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
 
 **How it showed.** One host had two writes in flight past the end of a shared file. The first failed with `EIO`, and another host's `fstat` then gave the old size.
 The second write grew the file, and the failed write's bytes could be read in the gap before it. Nothing was overwritten.
@@ -9,6 +9,8 @@ The second write grew the file, and the failed write's bytes could be read in th
 
 **Cause.** A failed write does not wait for its host's other writes in flight. Reads wait for those, but a `stat` does not.
 
-**Fix.** None has been built. While a file is suspect and one host has two reservations past its end, make a `stat` wait until the write leases are back.
+**Fix.** While a file is suspect and one host has two reservations past its end, a `stat` waits until that is no longer so.
 
-**Test.** None yet, because a lab cannot fail one write while it holds the same host's next one.
+**Cost.** Such a `stat` waits for as long as the second write waits for its chain.
+
+**Test.** `a_stat_waits_while_a_failed_write_may_still_be_published_by_the_next` in `crates/meta/src/volume/tests/writing.rs`.

@@ -1,6 +1,6 @@
 # `fsck` misses a snapshot's file that has lost its end
 
-**Status:** open. **Kind:** broken promise. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** broken promise. **Area:** metadata and backups.
 
 **How it showed.** A chain lost an append to a file that only a snapshot still had. After `catena accept --all` the file gave `EIO`, and `catena fsck --data` found no damage.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Only live files are checked for short chunks (`meta/src/check/doubts.rs`).
 
-**Fix.** None has been built. Check the dense versions in snapshots too.
+**Fix.** The check also covers the frozen chunks of dense files: in snapshots, and in the files that were restored from them.
 
-**Test.** `test_fsck_names_a_snapshots_file_that_has_lost_its_end` in `testing/regressions/test_false_health.py` is expected to fail.
+**Cost.** `fsck` keeps the layouts of those files in memory.
+
+**Test.** `test_fsck_names_a_snapshots_file_that_has_lost_its_end` in `testing/regressions/test_false_health.py`.

@@ -18,10 +18,11 @@ That had to come before the chains resumed, because a waiting append fills the g
 
 **Fix.** [Two rules](../data-in-doubt.md), at format level 5. A file that was written after the copy was current is in doubt, and that record is withdrawn if the newer copies return.
 And a short chunk of a file that has never had a gap gives `EIO` whatever the cause, and the head refuses a write that would fill the loss with zeros. `catena fsck` lists both.
+A file that is restored from a snapshot is dense if its original was.
 
-**Still open.** Once the file is accepted, lost appends still read as zeros if it has ever had a gap or a hole, was restored from a snapshot, or was first written below format level 5.
+**Still open.** Once the file is accepted, lost appends still read as zeros if it has ever had a gap or a hole, or was first written below format level 5.
 Extending it with `ftruncate` after the loss has the same effect. One bit says whether a file is dense (`types/src/in_place.rs`), and other files' short chunks are padded.
 Storing the end of the last gap in its place would let the chunks past it be checked. A later extension would also have to keep the earlier size.
 
-**Test.** `test_lost_appends_give_an_error_in_a_file_that_is_not_dense` in `testing/regressions/test_missed_doubts.py` is expected to fail.
+**Test.** `test_lost_appends_give_an_error_in_a_file_that_is_not_dense` in `testing/regressions/test_missed_doubts.py` is expected to fail. The test before it has a restored file.
 `test_synced_appends_that_an_older_copy_lacks_give_an_error` and `test_a_short_chunk_gives_an_error_although_its_drive_was_called_current` in `testing/regressions/test_older_copies.py`.

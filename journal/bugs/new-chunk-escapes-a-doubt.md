@@ -1,6 +1,6 @@
 # A chunk that meta is creating escapes a doubt
 
-**Status:** open. **Kind:** broken promise. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** broken promise. **Area:** metadata and backups.
 
 **How it showed.** Meta was creating empty chunks for shared writers, who then left. A chain was rolled back before meta had bound them.
 The file then named a chunk that its chain had lost, and was not in doubt.
@@ -9,6 +9,8 @@ The file then named a chunk that its chain had lost, and was not in doubt.
 
 **Cause.** `review_chunks_of` in `meta/src/volume/doubts.rs` allows for unpublished chunks only while the file has a writer, and so closes the doubt.
 
-**Fix.** None has been built. Let any job in an open write epoch keep the doubt open.
+**Fix.** A job that is running or about to start keeps the doubt open, as a writer does.
 
-**Test.** None yet, because a lab cannot roll a chain back between a job's write and its binding.
+**Cost.** None.
+
+**Test.** `a_chunk_that_is_being_created_for_writers_who_have_left_is_in_doubt` in `crates/meta/src/volume/tests/doubts.rs`.

@@ -56,10 +56,7 @@ fn a_chunk_that_is_being_created_for_writers_who_have_left_is_in_doubt() {
     let (inode, epoch) = shared_file(&mut rig);
     rig.send(A, Operation::Reserve { inode, epoch, bytes: CHUNK..CHUNK + 1 });
     rig.settle();
-    for client in [A, B] {
-        rig.call(client, Operation::Leave).unwrap();
-        rig.peers.remove(&client);
-    }
+    [A, B].into_iter().for_each(|client| rig.volume.take_mode(inode, client, false));
     let created = striped(1..2, epoch.0);
     let place = created.place(1).unwrap();
     let query = DoubtQuery::new(place.chain, ChainVersion(1).next_rollback(), place.chunk(inode, 1));
