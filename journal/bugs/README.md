@@ -10,17 +10,12 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
-| [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
 | [`restore table` overlooks servers that were added after the backup](table-restore-overlooks-added-servers.md) | lost data |
-| [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
-| [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
-| [A failed write past the end of a file can appear after a `stat` has missed it](failed-extension-appears-after-a-stat.md) | wrong answer |
 | [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
-| [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
 | [`restore table` misses writes made after `min-copies` was lowered](table-restore-assumes-the-old-min-copies.md) | wrong answer |
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
@@ -42,13 +37,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A corrupt staged write is dropped with no alert](dropped-orphan-raises-no-alert.md) | broken promise |
-| [A snapshot from before a loss is in doubt](early-snapshot-is-needlessly-in-doubt.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
-| [`fsck` misses a snapshot's file that has lost its end](fsck-misses-a-lost-end-in-a-snapshot.md) | broken promise |
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [A lost lock makes other processes' database fail](lost-lock-fails-a-neighbours-database.md) | broken promise |
-| [A chunk that meta is creating escapes a doubt](new-chunk-escapes-a-doubt.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
 | [Just after a failover, an owner buffers writes although another host has the file open for writing](owner-buffers-before-a-writer-has-rejoined.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
@@ -70,6 +62,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A file that a cut-off host had open was deleted under it](open-file-is-deleted-under-a-silent-host.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
+| [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
 | [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
 | [An append on a cut-off host took the inflated size for its position](append-took-the-inflated-size.md) | wrong answer |
 | [An asynchronous read beside an append can end inside a record](asynchronous-read-ends-inside-a-record.md) | wrong answer |
@@ -262,6 +255,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`fsync` or a rename succeeded, and another host's earlier writes were then lost](sync-ignores-other-hosts-writes.md) | lost data |
 | [A sync missed the loss of appends that had outlasted their writer's lease](sync-missed-appends-that-outlasted-their-lease.md) | lost data |
 | [`fsync` and `close` skipped the stores that were made through an alias](sync-skipped-the-stores-of-an-alias.md) | lost data |
+| [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
 | [A synced store was dropped, or mixed into a value that nobody wrote](synced-store-was-dropped-or-mixed.md) | lost data |
 | [A truncate just after a punch let older stores overwrite another host's write](truncate-after-a-punch-let-another-writer-in.md) | lost data |
 | [A partitioned host's truncate emptied the next lock holder's file](truncate-lands-after-its-lock-was-lost.md) | lost data |
@@ -276,6 +270,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write into an unreadable block was acknowledged, and destroyed the block](write-into-unreadable-block-destroyed-it.md) | lost data |
 | [Writers of a shared file that were cut off together lost their unsynced slices](writers-cut-off-together-lost-their-slices.md) | lost data |
 | [An absentee's unfinished write was merged although the chain had begun a later one](absentees-write-was-merged-beneath-a-later-one.md) | wrong answer |
+| [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
 | [`catena trust --accept-data-loss` also makes volumes go on without their witnesses](accepting-data-loss-dismisses-witnesses.md) | wrong answer |
 | [An append landed after it had given `EIO`](append-lands-after-its-error.md) | wrong answer |
 | [An appender's `fsync` succeeded although another host's appends were lost](appenders-sync-hid-lost-appends.md) | wrong answer |
@@ -292,6 +287,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead host's overwrite changes a file, but not its times](dead-hosts-overwrite-keeps-the-old-times.md) | wrong answer |
 | [A drive that was restored twice passed as proven, and served old data](drive-restored-twice-passed-as-proven.md) | wrong answer |
 | [A drive that has lost writes, but kept its side files, vouches for those writes](drive-vouches-for-writes-that-it-lost.md) | wrong answer |
+| [A failed write past the end of a file can appear after a `stat` has missed it](failed-extension-appears-after-a-stat.md) | wrong answer |
 | [A create on a host that was frozen past its lease took effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
 | [fsck found no damage in a file whose lost bytes gave an error](fsck-missed-the-lost-end-of-a-chunk.md) | wrong answer |
 | [`walk`, `find` and `du` found nothing in an outage](fsspec-found-nothing-in-an-outage.md) | wrong answer |
@@ -349,6 +345,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a restore, a rename publishes a file that was half written at the backup](restore-forgets-unsynced-writers.md) | wrong answer |
 | [`catena restore volume` lists a grafted volume's damaged files under other files' paths](restore-lists-paths-without-their-volume.md) | wrong answer |
 | [A restore did not notice a truncation once the file had grown again](restore-misses-a-truncation-that-was-written-over.md) | wrong answer |
+| [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
 | [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
 | [A restored chain table trusted a drive that was reopened while the table was lost](restored-table-trusted-a-reopened-drive.md) | wrong answer |
 | [A host that returns from a partition can miss the growth by a silent writer](returning-follower-misses-a-silent-writers-growth.md) | wrong answer |
@@ -555,6 +552,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`..` gave `ESTALE` while another host kept moving the directory](dot-dot-failed-beside-moves.md) | broken promise |
 | [Writers of a volume that was down stopped large writes to the others](down-volume-held-the-memory-for-writes.md) | broken promise |
 | [A drain counts dead drives as failure domains](drain-counts-dead-drives.md) | broken promise |
+| [A snapshot from before a loss is in doubt](early-snapshot-is-needlessly-in-doubt.md) | broken promise |
 | [etcd is refused after its recovery from a current member that had crashed](etcd-recovered-from-a-crashed-member-is-refused.md) | broken promise |
 | [A failed sweep kept a dead writer's chunks for five minutes](failed-sweep-kept-a-dead-writers-chunks.md) | broken promise |
 | [A meta failover forgets the promised room](failover-forgets-promised-room.md) | broken promise |
@@ -562,6 +560,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [Adding another cluster's drive takes the server out of service](foreign-drive-takes-its-server-out.md) | broken promise |
 | [`catena forget` said that chains were being rebuilt, while they waited for `catena trust`](forget-hid-that-chains-wait.md) | broken promise |
+| [`fsck` misses a snapshot's file that has lost its end](fsck-misses-a-lost-end-in-a-snapshot.md) | broken promise |
 | [Python: a transaction locked a file's group out](fsspec-transaction-locked-out-the-group.md) | other |
 | [A graft silently ended the snapshot schedule above it](graft-ended-a-snapshot-schedule.md) | broken promise |
 | [A graft is renamed with its parent](graft-moves-with-its-parent.md) | broken promise |
@@ -586,6 +585,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A restart of meta drops a healthy host's stores](meta-restart-drops-a-healthy-hosts-stores.md) | broken promise |
 | [A mount that was started on `.`, or through a link, could not reach its own files](mount-could-not-reach-itself.md) | broken promise |
 | [A mount that an earlier build had started with `--syncfs` could not be upgraded](mount-with-syncfs-could-not-be-upgraded.md) | broken promise |
+| [A chunk that meta is creating escapes a doubt](new-chunk-escapes-a-doubt.md) | broken promise |
 | [`open` gave `ESTALE` after another host had renamed the file and moved its directory](open-after-a-failed-move-gave-estale.md) | broken promise |
 | [An `open` waited a second after its own host had made the file longer](open-waited-after-its-own-hosts-truncate.md) | broken promise |
 | [One volume's share of the room gives the others `ENOSPC`](other-volumes-claims-give-enospc.md) | broken promise |

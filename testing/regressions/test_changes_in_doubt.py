@@ -94,8 +94,10 @@ def test_bytes_that_were_truncated_during_a_doubt_do_not_return_with_the_merge(l
     expect_contents_or_error(there, wanted)
 
 
-@known_issue("trusted-copy-commits-a-fenced-write")
-def test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "outage", ["kill", pytest.param("power_cut", marks=known_issue("trusted-copy-commits-a-fenced-write"))]
+)
+def test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands(lab: Lab, outage: str) -> None:
     lab.up(cache_mib=0, mounts=3)
     writer, reader, later_reader = lab.paths("tree/file")
     writer.parent.mkdir()
@@ -117,7 +119,7 @@ def test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands(lab: L
     lab.do("heal", head)
     lab.catena("snapshot", "create", reader.parent, "fenced")
 
-    lab.kill(*rest)
+    getattr(lab, outage)(*rest)
     lab.do("start", head)
     trust_older_copies(lab)
     lab.each("start", *rest)

@@ -11,7 +11,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,

@@ -4,7 +4,7 @@ import json
 import os
 import time
 
-from harness import Lab, attempt, eventually, expect, known_issue, read_file, wait_until, write_file
+from harness import Lab, attempt, eventually, expect, read_file, wait_until, write_file
 from harness.older_copies import is_io_error, lose
 
 

@@ -19,7 +19,14 @@ from harness import (
     wait_until,
     write_file,
 )
-from harness.older_copies import OTHERS, do_all_chains_wait, expect_contents_or_error, is_io_error, listed, lose
+from harness.older_copies import (
+    OTHERS,
+    do_all_chains_wait,
+    expect_contents_or_error,
+    is_io_error,
+    listed,
+    lose,
+)
 
 OLD, NEW, LOST = b"A" * 4096, b"N" * 4096, b"B" * 1000
 

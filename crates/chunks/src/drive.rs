@@ -353,6 +353,11 @@ impl Drive {
         self.engine.catalog.lock().inventory.newest_committed()
     }
 
+    /// The versions that are staged and not yet committed.
+    pub fn uncommitted(&self) -> Vec<(ChainId, Version)> {
+        self.engine.catalog.lock().staged().map(|((chain, _), state)| (chain, state.version)).collect()
+    }
+
     /// What each chain has durably staged here lately.
     pub fn staged_versions(&self) -> Vec<(ChainId, StagedVersions)> {
         Vec::from_iter(self.engine.catalog.lock().staged_versions.0.clone())

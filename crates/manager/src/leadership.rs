@@ -277,6 +277,7 @@ pub fn encode(changes: &[Change]) -> Batch {
             Key::ForgottenVolumes => format!("{RECORDS}forgotten-volumes"),
             Key::FormatLevel => FORMAT_LEVEL_KEY.into(),
             Key::Departures(id) => format!("{RECORDS}departures/{:x}", id.0),
+            Key::Skipped(id) => format!("{RECORDS}skipped/{}", id.0),
             Key::Rollbacks(id) => format!("{RECORDS}rollbacks/{}", id.0),
             Key::Preallocated(volume) => format!("{RECORDS}preallocated/{volume}"),
         };

@@ -196,6 +196,8 @@ pub struct TargetReport {
     pub read_back: Vec<ChainId>,
     /// Whether it was in the last [`Grant::draining`] that it had, for a rebuild of the table.
     pub is_draining: Option<bool>,
+    /// Sent with the inventory: the versions that are staged, and not yet committed. The previous release does not say.
+    pub uncommitted: Option<Vec<(ChainId, Version)>>,
 }
 
 /// The file system that holds a drive. A lab's drives share one.

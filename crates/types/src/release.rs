@@ -64,6 +64,8 @@ pub enum Feature {
     LostListsRequired,
     /// The manager stores in which drive incarnation a former holder was a holder. An earlier release would misread that.
     DatedFormerHolders,
+    /// The manager stores which versions a trusted chain had skipped, so that a drive which returns with one of them is kept.
+    SkippedVersions,
     /// The manager stores each volume's preallocated bytes, so that its successor counts those of a volume that is down.
     StoredClaims,
     /// Meta stores which locked files are shared memory, and which of those have lost stores, so that their users get an error.
@@ -82,6 +84,7 @@ impl Feature {
             Self::OwnedDirtyTails => FormatLevel(4),
             Self::Doubts => FormatLevel(5),
             Self::NamedWitnesses => FormatLevel(5),
+            Self::SkippedVersions => FormatLevel(6),
             Self::StoreChecksums | Self::RestoreRecords | Self::ForgottenVolumes => FormatLevel(6),
             Self::LostListsRequired | Self::DatedFormerHolders | Self::StoredClaims => FormatLevel(6),
             Self::LockedMappings => FormatLevel(6),

@@ -60,6 +60,33 @@ impl StagedVersions {
         })
     }
 
+    /// The first and the last of each run of versions that none of these drives has staged, below `newest` in its chain version.
+    pub fn skipped_by_all(drives: &[&Self], newest: Version) -> Vec<(Version, Version)> {
+        let runs = drives
+            .iter()
+            .flat_map(|it| &it.runs)
+            .filter(|run| run.0.chain == newest.chain && run.0 <= newest);
+        let start = Version { sequence: 0, ..newest };
+        let (mut reached, mut skipped) =
+            (drives.iter().map(|it| it.forgotten).fold(start, Version::max), Vec::new());
+        for &(first, last) in BTreeSet::from_iter(runs) {
+            if next(reached) < first {
+                skipped.push((next(reached), Version { sequence: first.sequence - 1, ..first }));
+            }
+            reached = reached.max(last);
+        }
+        skipped
+    }
+
+    /// The versions that this drive has staged from `first` to `last`, which are of one chain version.
+    pub fn between(&self, (first, last): (Version, Version)) -> impl Iterator<Item = Version> {
+        let shared =
+            self.runs.iter().map(move |run| (run.0.max(first), run.1.min(last))).filter(|run| run.0 <= run.1);
+        shared
+            .flat_map(|run| run.0.sequence..=run.1.sequence)
+            .map(move |sequence| Version { sequence, ..first })
+    }
+
     fn run_of(&self, version: Version) -> Option<(Version, Version)> {
         self.runs.iter().copied().find(|&(first, last)| first <= version && version <= last)
     }
@@ -96,6 +123,20 @@ mod tests {
         let (gap, short) = (staged([(1, 1), (1, 3), (2, 1)]), staged([(1, 1), (1, 2), (2, 1)]));
         assert!(all.has_more_than(&[&gap, &gap]) && all.has_more_than(&[&short]));
         assert!(!all.has_more_than(&[&gap, &short]) && !gap.has_more_than(&[&all]));
+    }
+
+    #[test]
+    fn only_the_newest_chain_versions_gaps_count_as_skipped() {
+        let members = [staged([(1, 1), (1, 3), (2, 2), (2, 7)]), staged([(2, 3), (2, 6)])];
+        let skipped = StagedVersions::skipped_by_all(
+            &members.each_ref(),
+            Version { chain: ChainVersion(2), sequence: 7 },
+        );
+        let all = staged((1..9).flat_map(|sequence| [(1, sequence), (2, sequence)]));
+        assert_eq!(
+            StagedVersions::from_iter(skipped.into_iter().flat_map(|run| all.between(run))),
+            staged([(2, 1), (2, 4), (2, 5)])
+        );
     }
 
     #[test]

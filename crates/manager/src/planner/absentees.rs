@@ -7,7 +7,8 @@
 //! copy, until it has reported its own newest version.
 //!
 //! A replica commits a version only after every member has it on disk. So an absentee that has committed a
-//! newer version than the recorded one proves that writes were lost, and the chain raises an alert. Then:
+//! newer version than the recorded one proves that writes were lost. So does an older version that all the members had
+//! *skipped*, since writes to different chunks overtake each other. The chain raises an alert. Then:
 //! - If the chain has taken no write since, it stops, and the absentee joins as an unreconciled replica. The newer data wins.
 //! - Otherwise the two have diverged. The chain carries on, and the copy is kept until the operator decides.
 //!
@@ -20,14 +21,14 @@
 //! raises a warning.
 
 use catena_types::heartbeat::Note;
-use catena_types::{ChainId, JoinStage, TargetId, Version};
+use catena_types::{ChainId, Feature, JoinStage, StagedVersions, TargetId, Version};
 use catena_wire::manager::{Drives, Resolution, Response, RolledBackChain};
 use tracing::{error, warn};
 
-use super::Planner;
 use super::record::AbsenteeStage::{Away, Diverged, Merging, Pausing};
-use super::record::{Absentee, AbsenteeStage, ChainRecord};
+use super::record::{Absentee, AbsenteeStage, ChainRecord, Key, Record};
 use super::rollbacks::Resumption;
+use super::{Batch, Planner};
 
 /// The most chains that a warning names.
 const NAMED_CHAINS: usize = 10;
@@ -55,6 +56,36 @@ impl Planner {
                 chain.absentees.push(Absentee { target, resumed_at, was_holder, stage: Away });
             }
         }
+    }
+
+    /// Stores the versions that a trusted chain lacks below its newest, for as long as it has absentees. The members forget
+    /// them after a few more chain versions.
+    pub(super) fn record_skipped(&self, next: &ChainRecord, batch: &mut Batch) {
+        let stored = self.skipped.get(&next.id);
+        let mut holders =
+            next.absentees.iter().filter(|it| it.was_holder && !it.is_former_holder()).peekable();
+        if holders.peek().is_none() && stored.is_some() {
+            batch.records.insert(Key::Skipped(next.id), None);
+        } else if let Some(new) = holders.find(|it| !self.table[next.id].record.has_absentee(it.target))
+            && self.is_unverified(next.id)
+            && self.upgrade.level.allows(Feature::SkippedVersions)
+        {
+            let mut runs = StagedVersions::skipped_by_all(&self.staged_on_members(next), new.resumed_at);
+            if !runs.is_empty() {
+                runs.extend(stored.into_iter().flatten().filter(|run| run.0.chain != new.resumed_at.chain));
+                batch.put(Record::Skipped(next.id, runs));
+            }
+        }
+    }
+
+    /// For each skipped version that the absentee has staged, whether it has committed that too.
+    fn skipped_on(&self, chain: ChainId, absentee: TargetId) -> impl Iterator<Item = bool> {
+        let report = &self.fleet.targets[&absentee].report;
+        let (skipped, staged) =
+            (self.skipped.get(&chain).into_iter().flatten(), report.staged_versions.get(&chain));
+        let versions = skipped.filter_map(move |&run| Some(staged?.between(run))).flatten();
+        versions
+            .map(move |version| report.uncommitted.as_ref().is_some_and(|it| !it.contains(&(chain, version))))
     }
 
     /// Call it once the members are settled, and before a joiner is chosen.
@@ -108,8 +139,10 @@ impl Planner {
         let Absentee { target, resumed_at, was_holder, .. } = absentee;
         let Some(newest) = self.newest_on(target, chain.id) else { return Some(Away) };
         let committed = self.fleet.targets[&target].report.newest_committed.get(&chain.id);
-        let is_proven = committed.is_some_and(|&committed| committed > resumed_at);
-        let is_newer = is_proven || was_holder && newest > resumed_at;
+        let is_proven = committed.is_some_and(|&committed| committed > resumed_at)
+            || was_holder && self.skipped_on(chain.id, target).any(|is_committed| is_committed);
+        let is_newer = is_proven
+            || was_holder && (newest > resumed_at || self.skipped_on(chain.id, target).next().is_some());
         if !(is_newer || was_holder && self.may_have_overtaken_writes(chain, target)) {
             return None;
         }

@@ -140,6 +140,7 @@ pub(super) struct Report {
     pub inventory: Option<BTreeMap<ChainId, ChainInventory>>,
     pub newest_committed: BTreeMap<ChainId, Version>,
     pub staged_versions: BTreeMap<ChainId, StagedVersions>,
+    pub uncommitted: Option<Vec<(ChainId, Version)>>,
     pub notes: Vec<ReplicaNote>,
     pub counters: Counters,
     pub rates: Counters,
@@ -173,6 +174,7 @@ impl Report {
                 inventory.iter().map(|chain_inventory| (chain_inventory.chain, *chain_inventory)).collect(),
             );
             self.newest_committed = report.newest_committed.iter().copied().collect();
+            self.uncommitted.clone_from(&report.uncommitted);
             self.staged_versions = report.staged_versions.iter().cloned().collect();
         }
     }

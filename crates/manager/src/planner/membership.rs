@@ -67,6 +67,8 @@ impl Planner {
             !members.iter().all(|(_, condition)| matches!(condition, Condition::Intact | Condition::Quiet))
         } else if any(Condition::Dead) && self.is_recovering(chain) {
             true
+        } else if let Some(copy) = self.superseding_copy(chain) {
+            self.supersede(chain, copy)
         } else if let Some((joiner, JoinStage::Live)) = chain.joiner
             && self.fleet.is_serving(joiner)
             && self.fleet.has_noted(joiner, chain, Note::Ahead)
@@ -375,6 +377,18 @@ impl Planner {
             chain.is_suspect = is_suspect;
         }
         leases_out > 0
+    }
+
+    /// As [`Self::take_over`], for a [copy that needs no comparison](Self::superseding_copy) with the older ones.
+    fn supersede(&mut self, chain: &mut ChainRecord, copy: TargetId) -> bool {
+        let older = self.outdated_by(chain, copy, true);
+        let is_lease_out = self.take_over(chain, copy);
+        if !is_lease_out {
+            chain.heirs.retain(|it| !older.contains(&it.target));
+            chain.unreconciled.retain(|it| !older.contains(&it.target));
+            chain.is_suspect = false;
+        }
+        is_lease_out
     }
 
     /// The copies that may lack acknowledged writes which `successor` has. They cannot be its heirs: if it failed before they

@@ -188,6 +188,7 @@ pub struct Planner {
     proven_successors: BTreeMap<ChainId, record::Membership>,
     /// What the operator has decided for chains that lost writes.
     resolving: BTreeMap<ChainId, Resolution>,
+    skipped: BTreeMap<ChainId, Vec<(catena_types::Version, catena_types::Version)>>,
     departures: BTreeMap<TargetId, departures::Departures>,
     rollbacks: BTreeMap<ChainId, rollbacks::Rollbacks>,
     /// What the review that is in progress has found.
@@ -279,6 +280,7 @@ impl Planner {
             proven_successors: BTreeMap::new(),
             resolving: BTreeMap::new(),
             departures: BTreeMap::new(),
+            skipped: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
             resumptions: Vec::new(),
             announcing: BTreeSet::new(),
@@ -393,6 +395,7 @@ impl Planner {
         for (key, record) in batch.records {
             match (record, key) {
                 (Some(record), _) => self.apply(record),
+                (None, Key::Skipped(chain)) => _ = self.skipped.remove(&chain),
                 (None, Key::Departures(target)) => _ = self.departures.remove(&target),
                 (None, _) => self.fleet.remove(key),
             }
@@ -422,6 +425,7 @@ impl Planner {
             Record::ForgottenVolumes(volumes) => self.lineages.forgotten = volumes,
             Record::FormatLevel(level) => self.upgrade.level = level,
             Record::Departures(target, departures) => _ = self.departures.insert(target, departures),
+            Record::Skipped(chain, runs) => _ = self.skipped.insert(chain, runs),
             Record::Rollbacks(chain, rollbacks) => _ = self.rollbacks.insert(chain, rollbacks),
             Record::Preallocated(volume, bytes) => self.claims.apply_stored(volume, bytes, self.now),
             Record::Chain(record) => {
@@ -501,7 +505,10 @@ impl Planner {
         }
         let outcome = self.review_members(&mut next);
         self.review_absentees(&mut next);
-        self.review_joiner(&mut next, outcome, emptiest);
+        // Such a copy must not join first, and so take the older copies' dropped writes.
+        if self.superseding_copy(&next).is_none() {
+            self.review_joiner(&mut next, outcome, emptiest);
+        }
         self.review_reconciliation(&mut next);
         self.review_min_copies(&mut next);
         next.prune_former_holders(next.members.iter().any(|&member| self.fleet.is_serving(member)));
@@ -530,6 +537,7 @@ impl Planner {
             next.date_former_holders(&before.record);
         }
         self.record_leavers(&next, batch);
+        self.record_skipped(&next, batch);
         next.version = self.record_rollbacks(&next, batch);
         next.revision = self.table.revision() + batch.chain_count;
         self.fleet.account(self.table.get(next.id).map(|entry| &entry.record), &next);

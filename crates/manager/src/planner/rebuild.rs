@@ -70,9 +70,9 @@ impl TableRebuild {
                 Record::FormatLevel(level) => rebuild.format_level = level,
                 Record::Rollbacks(chain, rollbacks) => _ = rebuild.rollbacks.insert(chain, rollbacks),
                 // The drive may have gone back in time since the backup.
-                Record::Departures(..) => {}
                 // Each volume's leader reports its own.
                 Record::Preallocated(..) => {}
+                Record::Departures(..) | Record::Skipped(..) => {}
             }
         }
         rebuild.discard_tokens_of_unproven(&holders);

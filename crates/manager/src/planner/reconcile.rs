@@ -91,11 +91,14 @@ impl Planner {
 
     /// Whether one of these versions was overtaken on its way to the members, and reached none of them.
     pub(super) fn members_lack_some_of(&self, chain: &ChainRecord, staged: &StagedVersions) -> bool {
-        let staged_on =
-            |it: &Membership| self.fleet.targets[&it.target].report.staged_versions.get(&chain.id);
-        let members = Vec::from_iter(chain.members.iter().filter_map(staged_on));
+        let members = self.staged_on_members(chain);
         // Members that have staged nothing got all that they have from resyncs, in which no write is overtaken.
         !members.is_empty() && staged.has_more_than(&members)
+    }
+
+    pub(super) fn staged_on_members(&self, chain: &ChainRecord) -> Vec<&StagedVersions> {
+        let reports = chain.members.iter().map(|it| &self.fleet.targets[&it.target].report);
+        reports.filter_map(|report| report.staged_versions.get(&chain.id)).collect()
     }
 
     /// Call it when `joiner` has caught up and has nothing that the members lack, before it becomes a member.

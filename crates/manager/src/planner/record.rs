@@ -30,6 +30,7 @@ pub enum Key {
     Rollbacks(ChainId),
     ForgottenVolumes,
     Preallocated(u16),
+    Skipped(ChainId),
 }
 
 /// One entry in the manager's store. This is a stored format: a new layout must be a new variant, added at
@@ -53,6 +54,8 @@ pub enum Record {
     ForgottenVolumes(BTreeSet<u32>),
     /// The bytes that `fallocate` has set aside in a volume. Needs `Feature::StoredClaims`.
     Preallocated(u16, u64),
+    /// The runs of versions that a trusted chain lacked when it resumed. Needs `Feature::SkippedVersions`.
+    Skipped(ChainId, Vec<(Version, Version)>),
 }
 
 impl Record {
@@ -69,6 +72,7 @@ impl Record {
             Self::Volume(volume, _) => Key::Volume(*volume),
             Self::FormatLevel(_) => Key::FormatLevel,
             Self::Departures(target, _) => Key::Departures(*target),
+            Self::Skipped(chain, _) => Key::Skipped(*chain),
             Self::Rollbacks(chain, _) => Key::Rollbacks(*chain),
             Self::ForgottenVolumes(_) => Key::ForgottenVolumes,
             Self::Preallocated(volume, _) => Key::Preallocated(*volume),
@@ -92,13 +96,13 @@ pub fn first_misfit(records: &[Record]) -> Option<Key> {
                     && chain.targets().all(|target| keys.contains(&Key::Target(target)))
             }
             Record::Departures(target, _) => keys.contains(&Key::Target(*target)),
-            Record::Rollbacks(chain, _) => keys.contains(&Key::Chain(*chain)),
             Record::Server(_)
             | Record::LineageId(_)
             | Record::Volume(..)
             | Record::FormatLevel(_)
             | Record::ForgottenVolumes(_)
             | Record::Preallocated(..) => true,
+            Record::Rollbacks(chain, _) | Record::Skipped(chain, _) => keys.contains(&Key::Chain(*chain)),
         };
         !(fits && keys.insert(record.key()))
     });

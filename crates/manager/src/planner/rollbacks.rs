@@ -148,6 +148,34 @@ impl Planner {
         entries.filter(|it| !it.is_undone).map(move |it| it.missing.iter().copied().filter(is_kept).collect())
     }
 
+    /// Whether the chain has resumed, or is now resuming, from copies that may lack writes.
+    pub(super) fn is_unverified(&self, chain: ChainId) -> bool {
+        !self.resumptions.is_empty() || self.rollbacks.get(&chain).is_some_and(|it| it.unverified.is_some())
+    }
+
+    /// A missing copy that is back, and provably has all that the chain has ever acknowledged. It replaces the older copies
+    /// and is not merged with them: whatever they have that is newer, the chain had dropped after they left.
+    pub(super) fn superseding_copy(&self, chain: &ChainRecord) -> Option<TargetId> {
+        let was_vouched_for = self.rollbacks.get(&chain.id)?.unverified.as_ref()?.is_vouched_for;
+        let missing = Vec::from_iter(self.missing_copies(chain.id));
+        let supersedes = |copy: &&Membership| {
+            // Only a copy that the chain has taken writes without is an absentee.
+            chain.is_unreconciled(copy.target)
+                && !chain.has_absentee(copy.target)
+                && chain.members_and_joiner().all(|it| it.target != copy.target)
+                && missing.iter().all(|copies| copies.iter().any(|it| it.target == copy.target))
+                && self.is_usable(copy.target)
+                && self.fleet.targets[&copy.target].record.is_intact_since(**copy)
+                && self.fleet.targets[&copy.target].report.is_sound_for(chain.id)
+        };
+        missing
+            .first()?
+            .iter()
+            .find(supersedes)
+            .map(|it| it.target)
+            .filter(|_| !was_vouched_for && !chain.is_suspect)
+    }
+
     /// Until when all these copies were current. The first is the one that the chain relies on. The others can bring back
     /// writes that the chain dropped after they left.
     pub(super) fn all_current_until(

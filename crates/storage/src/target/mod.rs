@@ -244,6 +244,7 @@ impl Target {
             lost_chains: self.lost_chunks.chains(),
             volume_bytes,
             staged_versions: if with_inventory { self.drive.staged_versions() } else { Vec::new() },
+            uncommitted: with_inventory.then(|| self.drive.uncommitted()),
             file_system: *self.file_system.lock(),
             is_draining: self.lineage_guard.is_draining().filter(|_| with_chains),
             was_granted: Some(self.was_granted.load(Relaxed)),

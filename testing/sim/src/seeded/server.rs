@@ -112,6 +112,7 @@ impl Bay {
             has_lost_blocks: drive.lost().next().is_some(),
             volume_bytes: None,
             staged_versions: Vec::new(),
+            uncommitted: None,
             lost_chains: drive.lost().map(|(chain, _)| chain).collect(),
             has_damaged_index: false,
             damaged_chains: Vec::new(),

@@ -619,7 +619,12 @@ fn an_old_copy_that_is_ahead_does_not_hide_that_the_chain_may_have_lost_writes()
 
 /// The chain is trusted without its tail, which alone has a write that a later one had overtaken.
 fn trusted_without_an_overtaken_write() -> (Cluster, [usize; 3]) {
-    let (mut cluster, [head, middle, tail]) = two_return(3);
+    trust_without_an_overtaken_write(two_return(3))
+}
+
+fn trust_without_an_overtaken_write(
+    (mut cluster, [head, middle, tail]): (Cluster, [usize; 3]),
+) -> (Cluster, [usize; 3]) {
     for (index, sequences) in [(head, &[7, 9][..]), (middle, &[7, 9]), (tail, &[7, 8, 9])] {
         cluster.nodes[index].highest = version(9);
         for drive in &mut cluster.nodes[index].heartbeat.targets {
@@ -632,6 +637,37 @@ fn trusted_without_an_overtaken_write() -> (Cluster, [usize; 3]) {
     (cluster, [head, middle, tail])
 }
 
+#[test]
+fn a_late_holder_that_has_committed_an_overtaken_write_is_kept_after_the_members_have_forgotten_the_gap() {
+    for uncommitted in [vec![], vec![(CHAIN, version(8))]] {
+        let (mut cluster, members) = with_members(3);
+        let finalise = Admin::Finalise(catena_types::FormatLevel::NEWEST);
+        cluster.until(seconds(60), |cluster| cluster.planner.admin(&finalise, cluster.now) == Response::Done);
+        let holder = cluster.chain(CHAIN).tail().unwrap().target;
+        cluster.set(members, State::Killed);
+        members[..2].iter().for_each(|&index| reboot(&mut cluster, index));
+        let (mut cluster, [head, middle, tail]) = trust_without_an_overtaken_write((cluster, members));
+        for index in [head, middle] {
+            cluster.nodes[index].highest = version(10);
+            cluster.nodes[index].heartbeat.targets.iter_mut().for_each(|drive| drive.staged_versions.clear());
+        }
+        cluster.fail_over(true);
+        cluster.run(seconds(8));
+        let is_committed = uncommitted.is_empty();
+        cluster.nodes[tail]
+            .heartbeat
+            .targets
+            .iter_mut()
+            .for_each(|it| it.uncommitted = Some(uncommitted.clone()));
+        reboot(&mut cluster, tail);
+        cluster.run(seconds(15));
+        assert_eq!(cluster.chain(CHAIN).has_member(holder), !is_committed);
+        let status = cluster.status();
+        assert_eq!(status.rolled_back.iter().any(|it| !it.preserved_on.is_empty()), is_committed);
+        assert!(is_committed || status.possibly_rolled_back.contains(&CHAIN), "nothing warns of the write");
+    }
+}
+
 // Known issue: late-holder-is-compared-by-its-newest-version
 #[test]
 #[should_panic(expected = "its copy is overwritten")]
@@ -641,7 +677,10 @@ fn a_late_holder_with_an_overtaken_write_is_kept_although_the_chain_has_been_wri
     cluster.run(seconds(2));
     reboot(&mut cluster, tail);
     cluster.run(seconds(15));
-    assert!(!cluster.members(CHAIN).contains(&tail), "its copy is overwritten");
+    assert!(
+        cluster.status().rolled_back.iter().any(|it| !it.preserved_on.is_empty()),
+        "its copy is overwritten"
+    );
 }
 
 #[test]
