@@ -10,14 +10,12 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
-| [`restore table` overlooks servers that were added after the backup](table-restore-overlooks-added-servers.md) | lost data |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
 | [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
-| [`restore table` misses writes made after `min-copies` was lowered](table-restore-assumes-the-old-min-copies.md) | wrong answer |
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
@@ -257,6 +255,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`fsync` and `close` skipped the stores that were made through an alias](sync-skipped-the-stores-of-an-alias.md) | lost data |
 | [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
 | [A synced store was dropped, or mixed into a value that nobody wrote](synced-store-was-dropped-or-mixed.md) | lost data |
+| [`restore table` overlooks servers that were added after the backup](table-restore-overlooks-added-servers.md) | lost data |
 | [A truncate just after a punch let older stores overwrite another host's write](truncate-after-a-punch-let-another-writer-in.md) | lost data |
 | [A partitioned host's truncate emptied the next lock holder's file](truncate-lands-after-its-lock-was-lost.md) | lost data |
 | [Two drives that lost a write outvoted the third](two-drives-outvoted-the-third.md) | lost data |
@@ -369,6 +368,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a crash, a stored append returned a short count](stored-append-returned-a-short-count.md) | wrong answer |
 | [A flipped bit on one member of etcd changes metadata silently](stored-metadata-has-no-checksum.md) | wrong answer |
 | [After `catena trust`, a synced overwrite read as its old bytes](synced-overwrite-read-as-old-bytes-after-trust.md) | wrong answer |
+| [`restore table` misses writes made after `min-copies` was lowered](table-restore-assumes-the-old-min-copies.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
 | [An heir that had yet to be compared replaced an absentee's merged write](uncompared-heir-replaced-a-merged-write.md) | wrong answer |
 | [An unreadable block was read as zeros, if its data had their checksum](unreadable-block-was-read-as-zeros.md) | wrong answer |

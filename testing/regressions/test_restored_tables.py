@@ -1,6 +1,6 @@
 """A restored table puts exactly the files in doubt that may have lost writes."""
 
-from harness import attempt, expect, known_issue, read_file, wait_until, write_file
+from harness import attempt, expect, in_thread, read_file, wait_until, write_file
 from harness.lab import Lab
 from harness.older_copies import restore_the_table
 
@@ -10,7 +10,6 @@ def knows_its_chains(lab: Lab, server: str) -> bool:
     return all((drive / it).exists() and (drive / it).read_bytes().strip() for it in ("lineage", "chains"))
 
 
-@known_issue("table-restore-assumes-the-old-min-copies")
 def test_a_restored_table_gives_no_old_bytes_after_the_minimum_of_copies_was_lowered(lab: Lab) -> None:
     lab.up("--flag=manager=--min-copies=2", cache_mib=0)
     here, there = lab.paths("file")
@@ -30,7 +29,6 @@ def test_a_restored_table_gives_no_old_bytes_after_the_minimum_of_copies_was_low
     expect(found != b"old", "after the restore, the file gives overwritten bytes and no error")
 
 
-@known_issue("table-restore-overlooks-added-servers", sometimes=True)
 def test_a_restored_table_gives_no_old_bytes_while_an_added_server_is_down(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("file")
@@ -52,7 +50,16 @@ def test_a_restored_table_gives_no_old_bytes_while_an_added_server_is_down(lab: 
     is_refused = lab.catena(*restore, check=False).status != 0
     lab.do("start", added)
     if is_refused:
-        lab.catena(*restore)
+        lab.catena(*restore, "--without", "storage-2")
     lab.do("start", "manager-0")
-    found = attempt(read_file, there, seconds=60)
-    expect(found != b"old", "after the restore, a synced overwrite is undone")
+    read = in_thread(read_file, there)
+    # The added server has lost power, so its drive cannot prove that it is current.
+    wait_until(
+        lambda: read.has_ended() or added in lab.admin("trust", check=False).stdout,
+        "the chains serve or wait",
+    )
+    lab.admin("trust", "--drives-are-current", check=False)
+    found = read.outcome(60)
+    expect(found == b"new" or isinstance(found, OSError), f"a synced overwrite reads as {found!r}")
+    lab.admin("accept", "--all")
+    expect((found := attempt(read_file, there)) == b"new", f"once accepted, it reads as {found!r}")

@@ -170,24 +170,20 @@ impl TableRebuild {
         moved.collect()
     }
 
-    /// The holders that have not reported although their server has, if a chain may have gone on without the drives
-    /// that have. A drive that was evicted while it was down still takes itself for a member.
+    /// The holders that have not reported although their server has. The others prove nothing, since a drive that was
+    /// evicted while it was down still takes itself for a member.
     pub fn missing_drives(&self) -> Vec<Drives> {
         let holders = self.missing_holders().into_iter();
         let drives = holders.filter_map(|(_, id, address)| Some((id, self.place_of(id, address)?)));
         BTreeMap::from_iter(drives).into_values().collect()
     }
 
-    /// The holders that have not reported, in the chains that may have gone on without those that have.
+    /// The holders that have not reported. Any one of them may have taken its chain further: with drives that no other
+    /// holder has heard of, or alone, under a lower `min_copies`.
     fn missing_holders(&self) -> Vec<(ChainId, TargetId, Option<SocketAddr>)> {
         let reported: BTreeSet<_> = self.reports().map(|report| report.id).collect();
-        let on_record = self.targets.values().filter(|it| it.intent != Intent::Forget).map(|it| it.id);
-        let in_chains = self.chains.values().flat_map(Chain::write_path).map(|member| member.target);
-        let silent: BTreeSet<_> = on_record.chain(in_chains).filter(|id| !reported.contains(id)).collect();
-        // A later version that took writes had `min_copies` members, each of which knows it.
-        let doubtful = self.chains.values().filter(|chain| silent.len() >= usize::from(chain.min_copies));
         let mut missing = Vec::new();
-        for chain in doubtful {
+        for chain in self.chains.values() {
             let members = chain.members.iter().map(|member| (member.target, Some(member.address)));
             let holders = members.chain(chain.heirs.iter().chain(&chain.unreconciled).map(|&id| (id, None)));
             for (id, address) in holders.filter(|(id, _)| !reported.contains(id)) {

@@ -82,7 +82,7 @@ fn drives_that_may_have_gone_on_without_an_evicted_member_are_named() {
         cluster.restart(index);
         cluster.rebuild(backup.clone()).missing()
     };
-    assert_eq!(missing_without_a_drive_of(1), BTreeSet::new(), "one drive takes no writes alone");
+    assert_eq!(missing_without_a_drive_of(1), ["storage-1".to_owned()].into());
     assert_eq!(missing_without_a_drive_of(2), ["storage-1", "storage-2"].map(String::from).into());
 }
 
@@ -111,7 +111,7 @@ fn a_server_of_the_previous_release_is_heard_although_it_lists_no_chains_for_a_f
     assert!(!rebuild.hear(&heartbeat));
     heartbeat.targets[1].chains = Some(Vec::new());
     assert!(rebuild.hear(&heartbeat));
-    assert_eq!(rebuild.missing(), BTreeSet::new());
+    assert_eq!(Vec::from_iter(rebuild.missing_drives().iter().map(|it| it.drive_number)), [Some(0)]);
 }
 
 #[test]
