@@ -25,6 +25,7 @@ On a host with one such process, that dropped everybody's stores. Such a process
 
 Making stores durable at an unlock looked sufficient, and is not. SQLite syncs its log, stores the index, unlocks, and ignores the unlock's result. If the partition falls in that unlock, the commit succeeds and the next writer overwrites it.
 Waiting for all stores also let one stalled `msync` block every unlock on the host, so an unlock waits only for the files with a write-back since its lock was taken.
+Having the kernel write back every owned file brought that stall back, through the unlock's own write-backs. So that is done only for the caller's files, which `/proc` shows.
 LMDB's commits make no unlock at all. Errors alone are not sufficient either, since a counter under a lock file has no user left to get them. So there are three rules:
 
 - An unlock makes stores durable, or gives `EIO`.

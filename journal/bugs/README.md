@@ -56,6 +56,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [`copy_file_range` was made twice, and undid another host's later write](copy-was-made-twice.md) | lost data |
+| [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
 | [A drive that returns after `catena trust` can be overwritten with a write that only it has](late-holder-is-compared-by-its-newest-version.md) | lost data |
 | [A file that a cut-off host had open was deleted under it](open-file-is-deleted-under-a-silent-host.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
@@ -142,7 +143,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Two drives that lost a write outvote a third whose index is damaged](damaged-drive-is-outvoted.md) | lost data |
 | [A damaged list of lost chunks counted as empty](damaged-list-of-lost-chunks-counted-as-empty.md) | lost data |
 | [A returning host undid another host's SQLite commits](descriptor-that-lost-a-lock-takes-more.md) | lost data |
-| [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
 | [A drive that had changed places with another was given up](drive-that-changed-places-was-given-up.md) | lost data |
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
 | [An exit at the limit on threads lost writes in silence](exit-at-the-thread-limit-lost-writes.md) | lost data |

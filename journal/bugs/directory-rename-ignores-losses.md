@@ -1,6 +1,6 @@
 # A short checkpoint could be published by renaming its directory
 
-**Status:** fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
+**Status:** partly fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** A host died with unsynced writes to a shard. Another host renamed the shard's directory, with no error.
 
@@ -12,4 +12,6 @@
 
 **Cost.** While any file of the volume has a loss or another host's unsynced writes, meta walks the renamed tree, and answers nobody else meanwhile. If such a writer is below, the rename waits until it is heard: 0.4 s, or 2 s if it is dead. A meta leader of 0.2.0 reports nothing.
 
-**Test.** `test_a_directorys_rename_reports_a_loss_below_it_once` in `testing/regressions/test_silent_hosts.py`.
+**Still open.** Lost stores to a mapping fail only the renames on their own host. The kernel reports no store, so meta cannot know of a dead host's. A host that drops stores does not tell meta either.
+
+**Test.** `test_a_directorys_rename_reports_another_hosts_dropped_stores`, which is expected to fail, and `test_a_directorys_rename_reports_a_loss_below_it_once` in `testing/regressions/test_silent_hosts.py`.

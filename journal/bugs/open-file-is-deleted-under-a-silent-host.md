@@ -10,8 +10,8 @@
 
 **Fix.** The hold stays, and only a lease with unsynced writes is taken. Meta stores up to 4,096 of an expired session's files, so that a new leader keeps them too.
 
-**Cost.** Meta cannot tell which of a dead host's files were open. Those that are deleted keep their space for up to an hour, or until a call on their volume lacks room.
+**Cost.** Meta cannot tell which of a dead host's files were open. Those that are deleted keep their space for up to an hour, until a call on their volume lacks room, or until the cluster has less free space than they take.
 
-**Still open.** The file is still deleted, and gives `EIO`, if a call on its volume lacks room meanwhile. So it is after a change of meta leader before the session has expired, or for a file beyond those 4,096.
+**Still open.** The file is still deleted, and gives `EIO`, if its room is needed meanwhile. So it is after a change of meta leader before the session has expired, or for a file beyond those 4,096.
 
 **Test.** `test_a_file_that_a_cut_off_host_has_open_outlasts_its_replacement`, and `test_a_cut_off_hosts_open_file_outlasts_a_full_quota`, which is expected to fail, in `testing/regressions/test_silent_hosts.py`.

@@ -11,5 +11,6 @@
 **Fix.** [An unlock makes stores durable, and shared memory that loses stores gives errors](../lost-locks.md#stores) until its users have closed it.
 
 **Cost.** An unlock after a store costs a write to the chain and a commit, which was not measured. A healthy host's connections fail if another host dies inside a write transaction. Across hosts the errors need format level 6.
+An LMDB process that dies of `SIGBUS` cannot wake those that wait for its mutex. They hang, and keep new users out, until they are killed.
 
 **Test.** All tests in `testing/regressions/test_published_stores.py`.

@@ -8,7 +8,18 @@ import sqlite3
 from multiprocessing import Event
 
 import pytest
-from harness import PAGE, Lab, Mapping, attempt, eventually, expect, in_process, read_file, write_file
+from harness import (
+    PAGE,
+    Lab,
+    Mapping,
+    attempt,
+    eventually,
+    expect,
+    in_process,
+    in_thread,
+    read_file,
+    write_file,
+)
 from test_lost_locks import is_eio, partition
 from test_mapped_stores import opened
 
@@ -152,3 +163,48 @@ def test_an_unlock_reports_that_it_could_not_publish_the_stores(lab: Lab) -> Non
     os.close(theirs)
     for kind in fcntl.LOCK_EX, fcntl.LOCK_UN:
         fcntl.flock(guard, kind)
+
+
+def test_an_unlock_reports_the_lost_stores_of_a_file_that_has_been_unmapped(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(0, "data"), b"old")
+    mapping, guard = Mapping(data := opened(lab.path(0, "data")), 3), opened(lab.path(0, "lock"))
+    os.close(data)
+    fcntl.flock(guard, fcntl.LOCK_EX)
+    mapping.store(0, b"new")
+    with partition(lab):
+        assert read_file(lab.path(1, "data")) == b"old"
+    mapping.unmap()
+    with pytest.raises(OSError, match="Input/output"):
+        fcntl.flock(guard, fcntl.LOCK_UN)
+
+
+def test_a_store_is_durable_once_a_close_has_passed_its_lock_on(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(0, "data"), b"old")
+    mapping, guard = Mapping(opened(lab.path(0, "data")), 3), opened(lab.path(0, "lock"))
+    fcntl.flock(guard, fcntl.LOCK_EX)
+    mapping.store(0, b"new")
+    os.close(guard)
+    fcntl.flock(opened(lab.path(1, "lock")), fcntl.LOCK_EX)
+    lab.kill("mount-0")
+    found = read_file(lab.path(1, "data"))
+    expect(found == b"new", f"the next holder reads {found!r}")
+
+
+def test_an_unlock_does_not_wait_for_another_processs_stores(lab: Lab) -> None:
+    def store() -> None:
+        Mapping(opened(lab.path(0, "data")), 3).store(0, b"new")
+        has_stored.set()
+        signal.pause()
+
+    lab.up()
+    write_file(lab.path(0, "data"), b"old")
+    has_stored, guard = Event(), opened(lab.path(0, "lock"))
+    in_process(store)
+    assert has_stored.wait(60)
+    lab.each("pause", *lab.servers())
+    fcntl.flock(guard, fcntl.LOCK_SH)
+    has_ended = in_thread(fcntl.flock, guard, fcntl.LOCK_UN).has_ended(15)
+    lab.each("resume", *lab.servers())
+    expect(has_ended, "the unlock waits for the storage servers")

@@ -19,6 +19,7 @@ from harness import (
 )
 from test_lost_locks import is_eio, partition
 from test_mapped_stores import opened
+from test_room import free_bytes, up
 
 
 @pytest.mark.parametrize("restarts_meta", [False, True])
@@ -62,6 +63,31 @@ def test_a_dead_hosts_deleted_file_makes_room_when_room_is_needed(lab: Lab, rest
         lab.do("start", "meta-0")
     outcome = attempt(write_file, lab.path(1, "new"), bytes(16 * MIB))
     expect(outcome is None, f"a write to the empty volume gives {outcome}")
+
+
+def test_a_dead_hosts_deleted_file_makes_room_for_another_volume(lab: Lab) -> None:
+    up(lab, "--volumes=2")
+    write_file(lab.path(0, "old"), os.urandom(100 * MIB))
+    read_file(lab.path(1, "old"), 0, 1)
+    lab.kill("mount-1")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+    os.posix_fallocate(opened(lab.path(0, "volume-1/filler")), 0, free_bytes(lab) - 40 * MIB)
+    os.unlink(lab.path(0, "old"))
+    expect(eventually(lambda: free_bytes(lab) > 100 * MIB, 60), "the file keeps its room")
+
+
+@known_issue("directory-rename-ignores-losses")
+def test_a_directorys_rename_reports_another_hosts_dropped_stores(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("draft/shard")
+    here.parent.mkdir()
+    write_file(there, b"synced")
+    (mapping := Mapping(opened(here), 6)).store(0, b"stored")
+    with partition(lab):
+        write_file(there, b"theirs", 0)
+    wait_until(lambda: "unsynced writes are lost" in lab.log("mount-0"), "the stores are dropped")
+    mapping.unmap()
+    expect(is_eio(attempt(os.rename, there.parent, lab.path(1, "final"))), "the directory is published")
 
 
 @known_issue("open-file-is-deleted-under-a-silent-host")

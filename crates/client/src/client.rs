@@ -168,6 +168,8 @@ pub(crate) struct Core {
     /// This client, or its predecessor, has asked for a lock on some file.
     pub has_used_locks: AtomicBool,
     pub lost_locks: LostLocks,
+    /// The files whose write-backs an unlock must look at, even if their handles have gone. Locked after an inode's state.
+    pub written_back: parking_lot::Mutex<std::collections::HashMap<InodeId, std::sync::Weak<Inode>>>,
     /// See [`Client::on_awaited_releases`].
     pub await_releases: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     /// See [`Client::end_stores`].
@@ -315,6 +317,7 @@ impl Core {
             is_stopping: AtomicBool::new(false),
             flushed_files: AtomicUsize::new(0),
             has_used_locks: AtomicBool::new(false),
+            written_back: Default::default(),
             lost_locks: LostLocks::default(),
             await_releases: OnceLock::new(),
             raise_size: OnceLock::new(),

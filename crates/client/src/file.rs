@@ -217,6 +217,7 @@ impl Client {
         let mut state = file.inode.state.lock();
         self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());
         state.record_closed(file.options);
+        self.core.forget_write_backs(&state);
         state.execution.closing_writers -= u32::from(file.options.write);
         self.core.inodes.watch(&file.inode, &state);
         outcome
@@ -271,7 +272,7 @@ impl Core {
             return Err(meta::Error::ReadOnly.into());
         }
         if options.write {
-            self.note_mappable(inode.id);
+            self.note_mappable(&inode);
         }
         let mut state = inode.state.lock();
         state.record_opened(options);

@@ -56,7 +56,7 @@ impl Client {
             }
         })?;
         let is_callers =
-            |&(inode, at): &(InodeId, Moment)| at > granted_at && crate::lost_locks::may_caller_map(inode);
+            |(inode, at): &(Arc<Inode>, Moment)| *at > granted_at && crate::lost_locks::may_caller_map(inode);
         if lock.kind == LockKind::Unlock && drops.iter().any(is_callers) {
             return Err(Error::io(
                 "the lock has been released, but stores to a mapping were lost while it was held",

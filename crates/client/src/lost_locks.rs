@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use crate::client::Core;
 use crate::handle::locks::MAX_RELEASE_DELAY;
 use crate::handle::table::OpenFile;
-use crate::inode::{Guard, State};
+use crate::inode::{Guard, Inode, State};
 use crate::recovery::{Saved, SavedLostLock, warn_if_unsaved};
 use crate::{Client, Error, Handle, Result, interrupt};
 
@@ -67,6 +67,10 @@ struct LostLock {
 }
 
 impl LostLocks {
+    pub fn files_of(&self, caller: Caller) -> Option<HashSet<InodeId>> {
+        self.inspector.get()?.files_of(caller)
+    }
+
     pub fn contains(&self, handle: Handle) -> bool {
         self.table.lock().contains_key(&handle)
     }
@@ -157,10 +161,12 @@ pub(crate) fn check_caller() -> Result<()> {
 }
 
 /// Whether stores to the file may be those of this thread's caller. No inode may be locked.
-pub(crate) fn may_caller_map(inode: InodeId) -> bool {
-    let files =
-        Change::current().and_then(|change| change.core.lost_locks.inspector.get()?.files_of(change.caller));
-    files.is_none_or(|files| files.contains(&inode))
+pub(crate) fn may_caller_map(inode: &Inode) -> bool {
+    Change::current().is_none_or(|change| {
+        let has_used = inode.state.lock().stores.users.contains(&change.caller.thread);
+        has_used
+            || change.core.lost_locks.files_of(change.caller).is_none_or(|files| files.contains(&inode.id))
+    })
 }
 
 /// As [`check_caller`]. Returns whether it has had to unlock the state, after which the lease must be checked again.
@@ -218,6 +224,7 @@ impl Core {
     pub fn forget_lost_lock(self: &Arc<Self>, handle: Handle) {
         if self.lost_locks.contains(handle) {
             // This fails only if the client has stopped.
+            let _ = interrupt::shielded(|| self.write_back_owned_files(|_| true));
             let _ = interrupt::shielded(|| self.publish_stores(Moment::ZERO));
             self.lost_locks.table.lock().remove(&handle);
         }
@@ -233,10 +240,11 @@ impl Core {
     }
 
     /// Call when a file is opened for writing, or a page is read through such a handle. No inode may be locked.
-    pub fn note_mappable(&self, inode: InodeId) {
+    pub fn note_mappable(&self, inode: &Inode) {
         let Some(change) = Change::current() else { return };
+        inode.state.lock().stores.record_user(change.caller.thread);
         for lock in self.lost_locks.exclusive().iter().filter(|lock| change.may_have(&lock.file)) {
-            lock.opened.lock().insert(inode);
+            lock.opened.lock().insert(inode.id);
         }
     }
 

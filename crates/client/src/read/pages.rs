@@ -185,7 +185,7 @@ impl PageLease {
         let (core, inode) = (&self.core, &self.file.inode);
         // The holders of a lost lock must be inspected before they can store and unmap.
         if self.file.options.write {
-            core.note_mappable(inode.id);
+            core.note_mappable(inode);
         }
         core.bars_stores(inode.id);
         let state = &mut inode.state.lock();

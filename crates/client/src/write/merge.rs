@@ -177,7 +177,7 @@ impl Client {
             self.core.tasks.run(move || core.empty_write_backs(&inode));
         }
         let write_back = WriteBack { file: file.clone(), range: range.clone(), merge, _credit };
-        state.stores.written_back_at = Moment::now();
+        core.record_write_back(inode, state);
         state.write_backs.queue.push_back(Arc::new(write_back));
         core.inodes.watch(inode, state);
         if state.pages.keepers.is_any() {

@@ -3,7 +3,7 @@
 //! The kernel reports no store, so any page of a file that is open for writing may be modified. Under either lease:
 //!
 //! - **A lock carries its holder's stores to the next holder.** Before a lock is given up, the stores to *every* file are
-//!   made durable, since a lock on one file may guard another.
+//!   put where other hosts' reads find them, since a lock on one file may guard another. Those to the holder's files are made durable.
 //! - **No store replaces a later write.** Another host's write waits until the pages have been written back. If it has not
 //!   waited, because this host was out of reach, the stores are *overtaken*. They are dropped, and the next sync fails.
 //! - **Programs that share memory start afresh once stores to it are lost.** SQLite and LMDB never sync that file. Each user keeps a
@@ -14,6 +14,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use catena_types::{Feature, InodeId, Moment};
 use catena_wire::meta::{AfterCommit, LeaseMode, LockKind, MappingReport, Operation, Want};
@@ -21,7 +22,7 @@ use rustix::io::Errno;
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
-use crate::{Client, Error, Lock, LockFamily, Result};
+use crate::{Caller, Client, Error, Lock, LockFamily, Result};
 
 /// What locks must know of one file's stores.
 #[derive(Default)]
@@ -36,6 +37,22 @@ pub(crate) struct Stores {
     announced_in: Option<u64>,
     /// When the latest writes were dropped of which meta has been told.
     reported_drop: Option<Moment>,
+    /// The latest threads to open the file for writing or to read its pages. They may have unmapped it by the time that they unlock.
+    pub users: Vec<u32>,
+}
+
+impl Stores {
+    const MAX_USERS: usize = 64;
+
+    pub fn record_user(&mut self, thread: u32) {
+        self.users.retain(|&other| other != thread);
+        self.users.insert(0, thread);
+        self.users.truncate(Self::MAX_USERS);
+    }
+
+    fn has_had_write_backs(&self) -> bool {
+        self.written_back_at > Moment::ZERO
+    }
 }
 
 impl State {
@@ -68,6 +85,14 @@ impl State {
 }
 
 impl Client {
+    /// Call before `caller` gives up a lock on `locked`. The unlock then makes its stores durable, and waits for no other process's.
+    pub fn write_back_stores_of(&self, caller: Caller, locked: InodeId) -> Result<()> {
+        let files = std::cell::LazyCell::new(|| self.core.lost_locks.files_of(caller));
+        self.core.write_back_owned_files(|inode| {
+            inode == locked || files.as_ref().is_none_or(|it| it.contains(&inode))
+        })
+    }
+
     /// Has `write_back` called when a file's modified pages must be written back, on a thread that holds no locks. It must
     /// drop no page, and return once the write-backs have been answered. If it returns false, the pages are dropped instead.
     pub fn on_awaited_stores(&self, write_back: impl Fn(InodeId) -> bool + Send + Sync + 'static) {
@@ -86,16 +111,15 @@ impl Client {
 impl Core {
     /// Returns once every store so far is seen by any host's next read, and those made `since` then are durable, unless they have been
     /// recorded as dropped. Gives each mapped file that has had any dropped, with the last time.
-    pub fn publish_stores(self: &Arc<Self>, since: Moment) -> Result<Vec<(InodeId, Moment)>> {
-        let writable = self.handles.all().into_iter().filter(|file| file.options.write);
+    pub fn publish_stores(self: &Arc<Self>, since: Moment) -> Result<Vec<(Arc<Inode>, Moment)>> {
         let mut drops = Vec::new();
-        for inode in BTreeMap::from_iter(writable.map(|file| (file.inode.id, file.inode.clone()))).values() {
+        for inode in self.files_with_stores().values() {
             let dropped_at = match self.publish_stores_to(inode, since) {
                 Err(error) if error.is_errno(Errno::INTR) || self.sessions.is_stopped() => return Err(error),
                 // One file's failure, such as the end of its volume's session, must not keep the locks of all others.
                 outcome => outcome.unwrap_or_else(|_| Some(Moment::now())),
             };
-            drops.extend(dropped_at.map(|at| (inode.id, at)));
+            drops.extend(dropped_at.map(|at| (inode.clone(), at)));
         }
         Ok(drops)
     }
@@ -103,7 +127,10 @@ impl Core {
     fn publish_stores_to(self: &Arc<Self>, inode: &Arc<Inode>, since: Moment) -> Result<Option<Moment>> {
         let state = &mut inode.state.lock();
         self.sync_stores(inode, state, since)?;
-        let dropped_at = state.errors.dropped_at().filter(|_| state.stores.is_mapped);
+        let dropped_at = state
+            .errors
+            .dropped_at()
+            .filter(|_| state.stores.is_mapped || state.stores.has_had_write_backs());
         let is_locked = state.locks.holds_any() || !state.locks.unlocking.is_empty();
         if is_locked && dropped_at > state.stores.reported_drop {
             Guard::unlocked(state, || self.report_mapping(inode, MappingReport::LostStores))?;
@@ -112,13 +139,59 @@ impl Core {
         Ok(dropped_at)
     }
 
-    fn sync_stores(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, since: Moment) -> Result<()> {
+    fn write_back_stores(&self, state: &mut Guard<'_>) -> Result<()> {
+        let inode = state.id;
         if state.may_have_modified_pages()
-            && !Guard::unlocked(state, || self.inodes.invalidator.write_back(inode.id))
+            && !Guard::unlocked(state, || self.inodes.invalidator.write_back(inode))
         {
-            Guard::unlocked(state, || self.drop_pages_of(|other| other.id == inode.id))?;
+            Guard::unlocked(state, || self.drop_pages_of(|other| other.id == inode))?;
         }
+        Ok(())
+    }
+
+    /// Has the kernel write back the stores that [`Self::publish_stores`] would leave there.
+    pub fn write_back_owned_files(&self, is_wanted: impl Fn(InodeId) -> bool) -> Result<()> {
+        let is_left = |state: &State| {
+            state.owner.is_some() && !state.pages.are_staying && state.may_have_modified_pages()
+        };
+        for inode in self.files_with_stores().values() {
+            if is_left(&inode.state.lock()) && is_wanted(inode.id) {
+                self.write_back_stores(&mut inode.state.lock())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn files_with_stores(&self) -> BTreeMap<InodeId, Arc<Inode>> {
+        let writable = self.handles.all().into_iter().filter(|file| file.options.write);
+        let mut files = BTreeMap::from_iter(writable.map(|file| (file.inode.id, file.inode.clone())));
+        self.written_back
+            .lock()
+            .retain(|&id, inode| inode.upgrade().map(|it| _ = files.entry(id).or_insert(it)).is_some());
+        files
+    }
+
+    pub fn record_write_back(&self, inode: &Arc<Inode>, state: &mut State) {
+        state.stores.written_back_at = Moment::now();
+        if self.has_used_locks.load(SeqCst) {
+            self.written_back.lock().insert(inode.id, Arc::downgrade(inode));
+        }
+    }
+
+    /// Call after a release. An unlock must still report a closed file's dropped stores.
+    pub fn forget_write_backs(&self, state: &State) {
+        if state.writable_opens == 0
+            && state.stores.has_had_write_backs()
+            && state.errors.dropped_at().is_none()
+        {
+            self.written_back.lock().remove(&state.id);
+        }
+    }
+
+    fn sync_stores(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, since: Moment) -> Result<()> {
+        // Another host's read of an owned file recalls it, and so finds its stores.
         if state.owner.is_none() || state.pages.are_staying {
+            self.write_back_stores(state)?;
             inode.await_write_backs(state)?;
         }
         let latest = state.write_backs.latest();

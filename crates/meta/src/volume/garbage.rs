@@ -302,6 +302,14 @@ impl Volume {
         }
     }
 
+    /// This volume does not hear of the calls that lack room in other volumes, so it keeps no more than the cluster has free.
+    pub(super) fn limit_files_kept_for_expired_sessions(&mut self, free_bytes: u64) {
+        let kept = self.cleanup.kept_for_expired.iter().flat_map(|&inode| self.tree.file(inode));
+        if kept.map(|file| file.allocated_bytes()).fold(0, u64::saturating_add) > free_bytes {
+            self.free_files_kept_for_expired_sessions();
+        }
+    }
+
     pub(super) fn queue_if_unused(&mut self, inode: InodeId) {
         if self.is_unused(inode) {
             self.cleanup.unused.push_back((self.now.moment, inode));

@@ -170,6 +170,9 @@ impl Volume {
 
     /// Takes the manager's answer. Waiting calls are attempted again at the next tick.
     pub fn set_supply(&mut self, supply: Supply) {
+        if let Supply::Known(room, _) = supply {
+            self.limit_files_kept_for_expired_sessions(room.available_bytes);
+        }
         let ledger = &mut self.room;
         if let Supply::Known(_, asked) = supply
             && ledger.room().is_none_or(|earlier| earlier.withheld_bytes == 0)

@@ -6,11 +6,11 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use catena_client::{Handle, InodeId};
+use catena_client::{Caller, Handle, InodeId};
 use parking_lot::{Condvar, Mutex};
 use rustix::io::Result;
 
-use super::{Adapter, is_write_back, locks};
+use super::{Adapter, ToErrno, is_write_back, locks};
 use crate::calls::Call;
 use crate::fuse::abi::{FlushIn, InHeader, LockIn, TransferIn, opcode};
 use crate::fuse::{Request, caller, processes};
@@ -80,7 +80,8 @@ impl WritesInFlight {
 
 impl Adapter {
     /// Call before serving any request. A close waits for its process's writes through that descriptor. An exit, or a call that gives
-    /// up a lock, waits for those to every file, since a lock on one file may guard another. No signal ends the wait.
+    /// up a lock, waits for those to every file, since a lock on one file may guard another. No signal ends the wait. The process's stores are written
+    /// back before an unlock too.
     ///
     /// `await_receivers` must return once every request that the kernel has handed out has been received, and `await_queue` once
     /// those that it has queued have been.
@@ -99,6 +100,10 @@ impl Adapter {
                 self.writes_in_flight.await_all(thread, call, is_meant);
             }
         };
+        let write_back_stores = || {
+            let caller = Caller { thread, user: request.header.uid };
+            call.interrupt.guard(|| self.client.write_back_stores_of(caller, self.nodes.inode(node))).errno()
+        };
         match opcode {
             opcode::FLUSH => {
                 let FlushIn { handle, lock_owner, .. } = request.arguments.clone().take()?;
@@ -110,6 +115,10 @@ impl Adapter {
                 await_all(&|it| {
                     it.lock_owner == lock_owner && (it.handle == handle || may_unlock || *is_exiting)
                 });
+                // An exit has written its mappings back already. A close drops its locks whatever fails.
+                if may_unlock && !*is_exiting {
+                    let _ = write_back_stores();
+                }
             }
             opcode::SETLK | opcode::SETLKW => {
                 let lock: LockIn = request.arguments.clone().take()?;
@@ -121,6 +130,7 @@ impl Adapter {
                             || it.lock_owner == lock.owner
                             || processes::are_siblings(thread, it.thread)
                     });
+                    write_back_stores()?;
                 }
             }
             _ => {}
