@@ -8,7 +8,7 @@
 
 **Cause.** The kernel checks its cached owner, and sends no request. Only a lookup or a `stat` corrects that owner, and `mount/src/adapter/owners.rs` covers only the former one.
 
-**Fix.** A `chown` is announced to the hosts that [follow](../followed-sizes.md) the file, as a truncate is. It returns once each has given its kernel the new owner.
+**Fix.** A `chown` is announced to the hosts that [follow](../followed-sizes.md) the file, as a truncate is. It returns once each has given its kernel the new owner, or [has tried for 250 ms](chown-hung-beside-a-growing-write.md) and goes on trying.
 The recall of the lease on the attributes could not serve for that, because it comes before the change.
 
 **What is left.** A descriptor that is write-only, or of a directory, follows nothing. `fuse_do_setattr` in `fs/fuse/dir.c` calls `setattr_prepare` before it sends any request. Call `fstat` first.

@@ -11,6 +11,7 @@ On ext4 it never did.
 
 **Fix.** Such a lookup began before the rename returned, so it gets the directory (`mount/src/adapter/old_names.rs`). A lookup that arrives during the rename must be of that kind, since any other needs the lock that the rename has.
 For one that arrives in the next ten seconds, the caller's kernel stack decides.
+The first version failed once in 14 runs. By reading, a lookup from before the rename could be recorded after it, and a void look at the stack was not repeated.
 
 **Cost.** For those ten seconds, a lookup of the old name inspects its caller. On a kernel that shows no stacks, only the lookups that arrive during the rename are recognised.
 

@@ -9,9 +9,10 @@
 
 **Cause.** The remembered size is lowered only for calls that reach the mount (`mount/src/adapter/sizes/mod.rs`). The kernel answers these two by itself.
 
-**Fix.** A descriptor that is opened with `O_APPEND` under `ulimit -f` [follows](../followed-sizes.md) its file. A following host that appends lowers its kernel's size before another host's truncate returns.
+**Fix.** A descriptor that is opened with `O_APPEND` under `ulimit -f` [follows](../followed-sizes.md) its file. Its host then lowers the kernel's size before another host's truncate returns.
+At first every following appender did so, but that cut the truncates beside one from 297 to 30 in ten seconds.
 
-**What is left.** `FIONREAD` on a host that only reads: `do_vfs_ioctl` in `fs/ioctl.c` answers from `i_size_read`. The limit can also be wrong if it was set after a write-only `open`.
+**What is left.** `FIONREAD` on a host that only reads: `do_vfs_ioctl` in `fs/ioctl.c` answers from `i_size_read`. The limit can also be wrong if it was set after the `open`, or if the serving process has been replaced since.
 And the truncate waits for only 250 ms, because the lowering can need a lease that the truncate's host keeps until that call has returned. The size is then too large for a moment longer.
 
 **Cost.** A write-only `open` with `O_APPEND` reads the caller's limits from `/proc`. Under a limit, other hosts' appends then wait for this host, as for a reader.

@@ -194,3 +194,18 @@ def test_a_restarted_mount_gives_no_false_end_of_file_while_the_files_writer_is_
     lab.do("heal", "mount-1")
     is_kept = attempt(os.fsync, log) is None
     expect(copy.outcome() == 5 or not is_kept, f"sendfile of the last record gives {copy.outcome()!r}")
+
+
+def test_chown_does_not_hang_beside_another_hosts_growing_writes(lab: Lab) -> None:
+    def keep_growing() -> None:
+        for offset in itertools.count():
+            os.pwrite(theirs, b"x", offset)
+
+    lab.up()
+    ours, theirs = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("file"))
+    writer = in_process(keep_growing)
+    for turn in range(30):
+        outcome = attempt(os.fchown, ours, USER + turn, -1, seconds=20)
+        expect(outcome is None, f"fchown gives {outcome!r}")
+    assert not writer.has_ended()
+    writer.kill()

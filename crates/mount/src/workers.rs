@@ -127,7 +127,7 @@ impl Workers {
             .adapter
             .sizes
             .correct_owner
-            .get_or_init(|| Box::new(move |inode| asked.adapter.correct_owner(inode)));
+            .get_or_init(|| Box::new(move |inode| asked.correct_owner(inode)));
         let asked = workers.clone();
         workers.adapter.client.on_awaited_stores(move |inode| asked.adapter.write_back_pages(inode));
         let asked = workers.clone();
@@ -269,6 +269,13 @@ impl Workers {
             }
         }
         Ok(())
+    }
+
+    fn correct_owner(self: &Arc<Self>, inode: InodeId) {
+        if self.adapter.has_former_owner(inode) {
+            let workers = self.clone();
+            self.adapter.sizes.correct_for_other_host(move || workers.adapter.correct_owner(inode));
+        }
     }
 
     fn note_release(&self, request: &Request) {

@@ -8,7 +8,7 @@ use zerocopy::IntoBytes;
 
 use super::attributes::entry_reply;
 use super::open::opened;
-use super::sizes::{InodeLock, follows};
+use super::sizes::{Follower, InodeLock};
 use super::{Adapter, ToErrno, encode, immutable};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
@@ -206,13 +206,16 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        if follows(header.pid, request.flags)
+        let follower = Follower::of(header.pid, request.flags);
+        if follower.is_some()
             && self.client.follow_size(Handle(open.handle)).is_ok()
             && let Ok(size) = self.client.size(attributes.inode)
         {
             attributes.size = size;
         }
-        Ok([self.reply_with_entry(header, &dentry, attributes), encode(open)].concat())
+        let entry = self.reply_with_entry(header, &dentry, attributes);
+        self.sizes.note_follower(attributes.inode.0, follower);
+        Ok([entry, encode(open)].concat())
     }
 
     pub(super) fn remove(&self, header: InHeader, parent: u64, name: &[u8], directory: bool) -> Result<()> {

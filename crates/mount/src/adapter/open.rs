@@ -3,7 +3,7 @@
 use catena_client::{Handle, InodeId, OpenOptions};
 use rustix::io::Result;
 
-use super::sizes::follows;
+use super::sizes::Follower;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{self, InHeader, OpenIn, OpenOut};
 use crate::kernel::kept_pages::Check;
@@ -25,8 +25,10 @@ impl Adapter {
         let inode = InodeId(header.node);
         let open = self.open(inode, header, request)?;
         let handle = Handle(open.handle);
+        let follower = Follower::of(header.pid, request.flags);
+        self.sizes.note_follower(node, follower);
         let follow =
-            |()| if follows(header.pid, request.flags) { self.sizes.follow(inode, handle) } else { Ok(()) };
+            |()| if follower.is_some() { self.sizes.follow(inode, handle) } else { Ok(()) };
         self.sizes.admit_open(node).and_then(follow).inspect_err(|_| drop(self.client.release(handle)))?;
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);

@@ -82,16 +82,17 @@ impl Adapter {
         self.nodes.access(node, |kernel| kernel.note_reply(wanted));
     }
 
-    /// Gives the kernel an open file's new owner, whose `fchmod`, `fchown` and `futimens` it would refuse without a request.
+    /// Whether the kernel is known to have a former owner of the file. It would refuse the new one's `fchmod`, `fchown` and
+    /// `futimens` without a request.
+    pub fn has_former_owner(&self, inode: InodeId) -> bool {
+        let known = self.nodes.access(inode.0, |kernel| kernel.known()).flatten();
+        known.is_some_and(|known| self.client.ownership(inode).is_ok_and(|present| present.uid != known.owners.uid))
+    }
+
+    /// If this fails, the next `stat` or lookup tries again.
     pub fn correct_owner(&self, inode: InodeId) {
-        for node in self.nodes.all(inode) {
-            if let Some(known) = self.nodes.access(node, |kernel| kernel.known()).flatten()
-                && self.client.ownership(inode).is_ok_and(|present| present.uid != known.owners.uid)
-                && let Ok(found) = self.client.published_attributes(inode)
-            {
-                // The next `stat` or lookup tries again.
-                let _ = self.apply_access(node, InHeader::default(), &found);
-            }
+        if let Ok(found) = self.client.published_attributes(inode) {
+            let _ = self.apply_access(inode.0, InHeader::default(), &found);
         }
     }
 

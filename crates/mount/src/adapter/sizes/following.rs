@@ -12,20 +12,41 @@ use catena_client::{Handle, InodeId};
 use rustix::io::Result;
 
 use super::inflation::INFLATE_INTERVAL;
-use super::{BRIEF_WAIT, Fetch, Sizes};
+use super::{BRIEF_WAIT, Fetch, POLL_INTERVAL, Sizes};
 use crate::adapter::ToErrno;
 use crate::fuse::caller;
 use crate::kernel::file::INFLATED_SIZE;
 use crate::kernel::sizes::RememberedSize;
 
 const RESUME_INTERVAL: Duration = Duration::from_secs(1);
-/// A lowering can need a lease that the truncate's host keeps until that call has returned. It then finishes afterwards.
-const MAX_WAIT_FOR_LOWERING: Duration = Duration::from_millis(250);
+/// A correction can need a lease or an inode lock that is free only once the other host's call has returned. It then finishes afterwards.
+const MAX_WAIT_FOR_CORRECTION: Duration = Duration::from_millis(250);
 
-/// Whether a handle that `thread` opens with these flags follows its file.
-pub fn follows(thread: u32, flags: i32) -> bool {
-    matches!(flags & libc::O_ACCMODE, libc::O_RDONLY | libc::O_RDWR)
-        || (flags & libc::O_APPEND != 0 && caller::has_file_size_limit(thread))
+/// A shortage of processor time hardly counts towards the limit.
+fn await_correction(is_running: impl Fn() -> bool) {
+    let mut waited = Duration::ZERO;
+    while waited < MAX_WAIT_FOR_CORRECTION && is_running() {
+        std::thread::sleep(POLL_INTERVAL);
+        waited += POLL_INTERVAL;
+    }
+}
+
+/// Why a handle follows its file.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Follower {
+    Reader,
+    /// The kernel checks its appends against `RLIMIT_FSIZE`.
+    LimitedAppender,
+}
+
+impl Follower {
+    /// For a handle that `thread` opens with these flags.
+    pub fn of(thread: u32, flags: i32) -> Option<Self> {
+        if flags & libc::O_APPEND != 0 && caller::has_file_size_limit(thread) {
+            return Some(Self::LimitedAppender);
+        }
+        matches!(flags & libc::O_ACCMODE, libc::O_RDONLY | libc::O_RDWR).then_some(Self::Reader)
+    }
 }
 
 impl Sizes {
@@ -41,13 +62,35 @@ impl Sizes {
             if sizes.raise_all(inode, &fetch).is_err() {
                 return sizes.inflate(inode);
             }
-            if fetched.get() < remembered && sizes.client.has_appender(inode) {
-                sizes.adjust_within(inode.0, MAX_WAIT_FOR_LOWERING);
+            if fetched.get() < remembered && sizes.has_limited_appender(inode) {
+                sizes.adjust_soon(inode.0);
+                await_correction(|| sizes.adjusting.lock().contains(&inode.0));
             }
             sizes.correct_owner.get().inspect(|correct| correct(inode));
         });
         self.repeat("resume-sizes", RESUME_INTERVAL, Self::resume)?;
         self.repeat("inflate-sizes", INFLATE_INTERVAL, Self::inflate_if_cut_off)
+    }
+
+    pub fn note_follower(&self, node: u64, follower: Option<Follower>) {
+        if follower == Some(Follower::LimitedAppender) {
+            self.files.change(node, |file| file.has_had_limited_appender = true);
+        }
+    }
+
+    fn has_limited_appender(&self, inode: InodeId) -> bool {
+        self.files.look(inode.0, |file| file.has_had_limited_appender) == Some(true) && self.client.has_appender(inode)
+    }
+
+    /// Runs `correct` on another thread, for another host's call that must not wait long.
+    pub fn correct_for_other_host(&self, correct: impl FnOnce() + Send + 'static) {
+        let running = Arc::new(());
+        let watched = Arc::downgrade(&running);
+        self.threads.run(move || {
+            correct();
+            drop(running);
+        });
+        await_correction(|| watched.strong_count() > 0);
     }
 
     fn repeat<State: Default + 'static>(

@@ -8,7 +8,7 @@ use std::time::Duration;
 use catena_client::{Attributes, Interrupt, LeaseKeeper};
 use rustix::io::{Errno, Result};
 
-use super::{BRIEF_WAIT, Fetch, InodeLock, POLL_INTERVAL, Sizes, is_inside_a_page, pause};
+use super::{BRIEF_WAIT, Fetch, InodeLock, Sizes, is_inside_a_page, pause};
 use crate::adapter::ToErrno;
 use crate::adapter::attributes::attr_reply;
 use crate::fuse::own_calls::remembered_size;
@@ -177,16 +177,6 @@ impl Sizes {
         let Some(interrupt) = self.files.change(node, begin).flatten() else { return };
         let lower = move || sizes.lower_by_stat(&barrier, &|| sizes.client.size(inode));
         self.threads.run(move || _ = interrupt.guard(lower));
-    }
-
-    /// As [`Self::adjust_soon`], and waits for that thread. A shortage of processor time hardly counts towards `limit`.
-    pub(super) fn adjust_within(self: &Arc<Self>, node: u64, limit: Duration) {
-        self.adjust_soon(node);
-        let mut waited = Duration::ZERO;
-        while waited < limit && self.adjusting.lock().contains(&node) {
-            std::thread::sleep(POLL_INTERVAL);
-            waited += POLL_INTERVAL;
-        }
     }
 
     /// Has another thread make the node's size exact, once the inode lock is free.

@@ -5,7 +5,7 @@
 //!   the file is longer: see [`showing`].
 //! - Too large a size mostly does harm in a call that reaches the mount first: a page read, `lseek`, or a lock before an
 //!   append. So it is [lowered](lower) only then, or by a `stat`. But the kernel checks an append against `RLIMIT_FSIZE` by
-//!   itself, so an appender's size is lowered before another host's truncate returns.
+//!   itself, so such an appender's size is lowered before another host's truncate returns.
 
 mod following;
 mod inflation;
@@ -26,7 +26,7 @@ use catena_wire::ThreadPool;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::{Errno, Result};
 
-pub use self::following::follows;
+pub use self::following::Follower;
 pub use self::lock::{InodeLock, Zeroing};
 pub use self::page_reads::PageFit;
 use super::ToErrno;
