@@ -28,3 +28,4 @@ The next step then asks for the size, and fails if the file has grown from the l
 
 - After such a lapse, a record is not noticed if a third call has made a gap behind it.
 - The parts of [a call that the mount cannot see](bugs/unseen-calls-are-split.md) count as separate writes.
+- After a lapse, another host's plain write from the last step's end looks like a record, so the write ends early although nobody has appended.

@@ -429,6 +429,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a power cut, a chain with two full drives never serves again](chain-with-two-full-drives-never-resumes.md) | hang or crash |
 | [After a power cut, chains waited for a drive that could never open](chains-waited-for-a-damaged-drive.md) | hang or crash |
 | [A `chmod` beside stores to a mapping stalled the file for 20 s](chmod-beside-stores-stalled-a-file.md) | hang or crash |
+| [A `chown` hung for 30 s beside another host's growing write](chown-hung-beside-a-growing-write.md) | hang |
 | [One corrupt block and a power cut blocked a chain for ever](corrupt-block-and-power-cut-blocked-a-chain.md) | hang or crash |
 | [One corrupt block and a rejoin blocked a chunk for ever](corrupt-block-and-rejoin-blocked-a-chunk.md) | hang or crash |
 | [During an upgrade, one corrupt block hung a chunk's writes and the upgrade](corrupt-block-hung-writes-during-an-upgrade.md) | hang or crash |

@@ -15,7 +15,8 @@ At first every following appender did so, but that cut the truncates beside one 
 **What is left.** `FIONREAD` on a host that only reads: `do_vfs_ioctl` in `fs/ioctl.c` answers from `i_size_read`. The limit can also be wrong if it was set after the `open`, or if the serving process has been replaced since.
 And the truncate waits for only 250 ms, because the lowering can need a lease that the truncate's host keeps until that call has returned. The size is then too large for a moment longer.
 
-**Cost.** A write-only `open` with `O_APPEND` reads the caller's limits from `/proc`. Under a limit, other hosts' appends then wait for this host, as for a reader.
+**Cost.** An `open` with `O_APPEND` reads the caller's limits from `/proc`. Under a limit, other hosts' appends then wait for this host as for a reader, which takes up to 11 s if it has died.
+Such an appender can now also [meet the inflated size](append-took-the-inflated-size.md), and get `SIGXFSZ` if its serving process crashes during a partition.
 
 **Test.** `test_the_limit_on_file_sizes_does_not_cut_an_append_to_a_log_that_another_host_emptied` in `testing/regressions/test_kernels_own_answers.py`.
 `test_fionread_does_not_count_bytes_that_another_host_has_truncated` there is expected to fail.

@@ -123,11 +123,7 @@ impl Workers {
             });
         }
         let asked = workers.clone();
-        workers
-            .adapter
-            .sizes
-            .correct_owner
-            .get_or_init(|| Box::new(move |inode| asked.correct_owner(inode)));
+        workers.adapter.sizes.correct_owner.get_or_init(|| Box::new(move |inode| asked.correct_owner(inode)));
         let asked = workers.clone();
         workers.adapter.client.on_awaited_stores(move |inode| asked.adapter.write_back_pages(inode));
         let asked = workers.clone();

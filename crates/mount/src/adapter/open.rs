@@ -27,8 +27,7 @@ impl Adapter {
         let handle = Handle(open.handle);
         let follower = Follower::of(header.pid, request.flags);
         self.sizes.note_follower(node, follower);
-        let follow =
-            |()| if follower.is_some() { self.sizes.follow(inode, handle) } else { Ok(()) };
+        let follow = |()| if follower.is_some() { self.sizes.follow(inode, handle) } else { Ok(()) };
         self.sizes.admit_open(node).and_then(follow).inspect_err(|_| drop(self.client.release(handle)))?;
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);

@@ -86,7 +86,9 @@ impl Adapter {
     /// `futimens` without a request.
     pub fn has_former_owner(&self, inode: InodeId) -> bool {
         let known = self.nodes.access(inode.0, |kernel| kernel.known()).flatten();
-        known.is_some_and(|known| self.client.ownership(inode).is_ok_and(|present| present.uid != known.owners.uid))
+        known.is_some_and(|known| {
+            self.client.ownership(inode).is_ok_and(|present| present.uid != known.owners.uid)
+        })
     }
 
     /// If this fails, the next `stat` or lookup tries again.

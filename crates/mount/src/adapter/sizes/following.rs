@@ -79,7 +79,8 @@ impl Sizes {
     }
 
     fn has_limited_appender(&self, inode: InodeId) -> bool {
-        self.files.look(inode.0, |file| file.has_had_limited_appender) == Some(true) && self.client.has_appender(inode)
+        self.files.look(inode.0, |file| file.has_had_limited_appender) == Some(true)
+            && self.client.has_appender(inode)
     }
 
     /// Runs `correct` on another thread, for another host's call that must not wait long.
