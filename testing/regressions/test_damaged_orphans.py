@@ -8,6 +8,7 @@ import pytest
 from harness import (
     KIB,
     MIB,
+    Lab,
     attempt,
     eventually,
     expect,
@@ -105,6 +106,18 @@ def test_a_staged_write_that_two_bad_copies_make_whole_is_kept(lab):
     write.corrupt(middle, block=1)
     lab.each("start", head, tail, middle)
     write.expect_contents(write.new)
+
+
+def test_the_status_tells_of_a_bad_write_that_was_dropped_on_the_word_of_rebooted_drives(lab: Lab) -> None:
+    write = Overwrite(lab, reach=1)
+    lab.power_cut(*write.members)
+    lab.kill("mount-0")
+    write.corrupt(head := write.members[0])
+    lab.do("start", head)
+    wait_until(lambda: lab.status()["unproven"], "the head has taken over")
+    lab.each("start", *write.members[1:])
+    write.expect_contents(write.old)
+    expect(eventually(lambda: "MAY have been synced" in str(lab.status())), "the status says nothing")
 
 
 def test_a_lone_survivors_bad_copy_of_a_staged_write_gives_an_error_and_not_old_data(lab):

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use catena_types::ChunkId;
 use parking_lot::Mutex;
 
 use crate::target::Target;
@@ -21,9 +22,20 @@ struct Damage {
     repaired: u64,
 }
 
-/// The drive's damage counts, and when they last changed.
+/// What the operator must hear of the damage since the drive was opened.
 #[derive(Default)]
-pub struct RecentDamage(Mutex<(Damage, Option<Instant>)>);
+pub struct RecentDamage {
+    /// The counts, and when they last changed.
+    counts: Mutex<(Damage, Option<Instant>)>,
+    /// How many corrupt writes were dropped that may have been acknowledged, and the chunk of the first.
+    unproven_drops: Mutex<Option<(u64, ChunkId)>>,
+}
+
+impl RecentDamage {
+    pub fn record_unproven_drop(&self, chunk: ChunkId) {
+        self.unproven_drops.lock().get_or_insert((0, chunk)).0 += 1;
+    }
+}
 
 impl Target {
     /// A sentence for the operator. It takes no lock that is held across disk I/O.
@@ -34,7 +46,13 @@ impl Target {
         });
         let lost = self.lost_chunks.any().then(|| LOST.to_owned());
         let index = self.has_lost_index_sectors.load(Relaxed).then(|| DAMAGED.to_owned());
-        [full, damage, index, lost].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
+        let dropped = self.damage.unproven_drops.lock().map(|(count, first)| {
+            format!(
+                "{count} corrupt unfinished writes were dropped, the first to chunk {first}. They MAY have been synced, if \
+                 the other drives ignore flushes"
+            )
+        });
+        [full, damage, index, dropped, lost].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
     }
 
     pub fn has_recent_read_errors(&self) -> bool {
@@ -46,7 +64,7 @@ impl Target {
             read_errors: self.drive.read_errors(),
             repaired: self.meter.counters(&self.drive).repaired_chunks,
         };
-        let mut last = self.damage.0.lock();
+        let mut last = self.damage.counts.lock();
         if last.0 != damage {
             *last = (damage, Some(Instant::now()));
         }

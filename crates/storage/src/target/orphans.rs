@@ -108,6 +108,9 @@ impl ReplicaHandle {
         }
         let verdict =
             if orphan.gap().is_none() { Verdict::Commit } else { Verdict::on_damaged_orphan(&answers) };
+        if verdict == Verdict::Drop && !answers.contains(&(Standing::Proven, Some(Fate::NeverStaged))) {
+            self.target.damage.record_unproven_drop(chunk);
+        }
         (verdict, if verdict == Verdict::Wait { silent } else { Vec::new() })
     }
 
