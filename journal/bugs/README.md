@@ -34,7 +34,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead host keeps the space of a file that it had closed](dead-host-keeps-a-closed-files-space.md) | broken promise |
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
-| [A corrupt staged write is dropped with no alert](dropped-orphan-raises-no-alert.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
@@ -344,6 +343,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a restore, a rename publishes a file that was half written at the backup](restore-forgets-unsynced-writers.md) | wrong answer |
 | [`catena restore volume` lists a grafted volume's damaged files under other files' paths](restore-lists-paths-without-their-volume.md) | wrong answer |
 | [A restore did not notice a truncation once the file had grown again](restore-misses-a-truncation-that-was-written-over.md) | wrong answer |
+| [A file that a restore had put in doubt could be read just afterwards](restore-returns-before-its-doubts-are-known.md) | wrong answer |
 | [A copy that `snapshot restore` made is never in doubt once its original has gone](restored-copy-escapes-doubt.md) | wrong answer |
 | [A restored drive brought back a write that had failed](restored-drive-brings-back-a-failed-write.md) | wrong answer |
 | [A restored chain table trusted a drive that was reopened while the table was lost](restored-table-trusted-a-reopened-drive.md) | wrong answer |
@@ -553,6 +553,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`..` gave `ESTALE` while another host kept moving the directory](dot-dot-failed-beside-moves.md) | broken promise |
 | [Writers of a volume that was down stopped large writes to the others](down-volume-held-the-memory-for-writes.md) | broken promise |
 | [A drain counts dead drives as failure domains](drain-counts-dead-drives.md) | broken promise |
+| [A corrupt staged write is dropped with no alert](dropped-orphan-raises-no-alert.md) | broken promise |
 | [A snapshot from before a loss is in doubt](early-snapshot-is-needlessly-in-doubt.md) | broken promise |
 | [etcd is refused after its recovery from a current member that had crashed](etcd-recovered-from-a-crashed-member-is-refused.md) | broken promise |
 | [A failed sweep kept a dead writer's chunks for five minutes](failed-sweep-kept-a-dead-writers-chunks.md) | broken promise |

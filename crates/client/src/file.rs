@@ -3,6 +3,7 @@
 //! Opening a file needs no call to meta if this client has a hold on it. The hold keeps the file alive, whoever unlinks
 //! it.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use catena_types::{InodeId, Moment};
@@ -345,12 +346,13 @@ impl Core {
             state.writer_reports.record_closed();
             self.inodes.watch(&file.inode, state);
         }
+        let vouches_for_writes = file.may_have_written.load(Relaxed) || state.mode.epoch().is_some();
         self.committing(&file.inode, state, move |core, inode, state| {
             core.sync_to_close(inode, state, closing)
         })?;
         file.inode.withdraw_as_writer(state);
         file.check_safe(state)?;
-        self.check_not_in_doubt(&file.inode, state)
+        if vouches_for_writes { self.check_not_in_doubt(&file.inode, state) } else { Ok(()) }
     }
 
     /// If this is the file's only writable handle, the commit that publishes its writes also gives up ownership. That

@@ -32,6 +32,7 @@ pub(crate) struct OpenFile {
     errors_at_open: ErrorCounts,
     /// The latest loss of any host's writes that the handle need not report.
     pub known_loss: Mutex<Serial>,
+    pub may_have_written: std::sync::atomic::AtomicBool,
     saved_known_loss: Mutex<Option<Saved<SavedKnownLoss>>>,
     appender: Mutex<Option<Saved<SavedAppender>>>,
     follower: Mutex<Option<Saved<SavedFollower>>>,
@@ -56,6 +57,7 @@ impl OpenFile {
             options: OpenOptions { write, sync, ..OpenOptions::default() },
             errors_at_open,
             known_loss: Mutex::default(),
+            may_have_written: is_inherited.into(),
             saved_known_loss: Mutex::default(),
             appender: Mutex::default(),
             follower: Mutex::default(),

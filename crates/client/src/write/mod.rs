@@ -39,6 +39,7 @@ mod zero_copy;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use appenders::Appenders;
 use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
@@ -201,6 +202,7 @@ impl Client {
         file.check_writes(&state)?;
         self.core.check_no_lost_lock(&mut state, Some(handle))?;
         drop(state);
+        file.may_have_written.store(true, Relaxed);
         let outcome = change(&file).map_err(Error::for_open_file);
         let value = outcome.inspect_err(|error| {
             // These refuse a write before it begins, so the handle stays usable.

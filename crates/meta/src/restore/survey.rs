@@ -64,6 +64,10 @@ pub async fn record_damage(
             open_doubt(tree, era, chain, version.last_rollback().context(UNKNOWN_ANSWER)?);
         }
     }
+    if changed.iter().any(|it| it.is_overwritten) {
+        // Until then a replica may serve its chain's old version, at which hosts ask about no doubt.
+        tokio::time::sleep(super::STORAGE_LEASE_ENDS_AFTER).await;
+    }
     Damage::record_all(changed, tree);
     let row = |is_partial| move |(chain, chunk)| (chunk, LostChunk { chain, is_partial });
     let cut = tree.chunks_with_lost_bytes().into_iter().map(row(true));

@@ -52,7 +52,10 @@ impl Target {
                  the other drives ignore flushes"
             )
         });
-        [full, damage, index, dropped, lost].into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
+        [full, damage, index, dropped, lost]
+            .into_iter()
+            .flatten()
+            .reduce(|first, second| format!("{first}; {second}"))
     }
 
     pub fn has_recent_read_errors(&self) -> bool {
