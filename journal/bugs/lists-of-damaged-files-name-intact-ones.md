@@ -13,3 +13,4 @@
 **Cost.** A script that reads the lists must undo those escapes, in JSON too.
 
 **Test.** `test_a_newline_in_a_damaged_files_name_does_not_list_another_file` in `testing/regressions/test_recovery_commands.py`.
+The fix at first made `catena accept --path` refuse real names, which `test_accept_takes_a_path_as_it_is_listed_or_as_it_is` there shows.

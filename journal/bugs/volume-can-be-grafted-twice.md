@@ -12,6 +12,6 @@ The job's `../settings` then read another directory's file.
 **Fix.** Meta refuses a second graft of a volume within its own, and `catena graft` first asks every volume with a lower number.
 No transaction spans volumes, so two commands that graft one volume into two others at the same instant can both succeed. Second grafts that exist already stay.
 
-**Cost.** `catena graft` needs a leader of this release for each of those volumes.
+**Cost.** `catena graft` needs a leader for each of those volumes. From the previous release's, it reads the whole log.
 
 **Test.** `test_a_second_graft_of_a_volume_does_not_move_its_working_directories` in `testing/regressions/test_grafts.py`.

@@ -5,6 +5,7 @@ import os
 import signal
 import time
 
+import pytest
 from harness import (
     PAGE,
     Lab,
@@ -41,6 +42,16 @@ def test_a_second_graft_of_a_volume_does_not_move_its_working_directories(lab: L
     os.chdir(lab.path(0, "volume-1"))
     attempt(os.listdir, lab.path(0, "teams/vision"))
     expect((found := attempt(read_file, "../settings")) == b"top", f"../settings reads {found!r}")
+
+
+@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
+def test_a_volume_is_grafted_once_under_the_previous_releases_meta(lab: Lab) -> None:
+    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    lab.up(mounts=0)
+    spawn_meta(lab, 1)
+    for path, is_allowed in ("/first", True), ("/second", False):
+        graft = lab.run(new, "graft", lab.directory, "--volume", 1, "--at", path, check=False)
+        expect((graft.status == 0) == is_allowed, f"the graft at {path} says {graft.stderr!r}")
 
 
 def test_a_graft_cannot_be_moved_by_renaming_its_parent(lab: Lab) -> None:

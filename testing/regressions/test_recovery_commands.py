@@ -136,6 +136,21 @@ def test_a_newline_in_a_damaged_files_name_does_not_list_another_file(lab: Lab) 
     expect(listed and "/intact" not in listed, f"the restore lists {listed}")
 
 
+def test_accept_takes_a_path_as_it_is_listed_or_as_it_is(lab: Lab) -> None:
+    lab.up(mounts=1)
+    arguments = {"back\\slash": "/back\\slash", "with\ttab": "/with\\ttab"}
+    for name in arguments:
+        write_file(lab.path(0, name), b"x" * 5000)
+    back_up(lab)
+    for name in arguments:
+        write_file(lab.path(0, name), b"y", 0)
+    assert len(restore_the_volume(lab)) == len(arguments)
+    lab.path(0, "served").mkdir()
+    for argument in arguments.values():
+        accepted = lab.admin("accept", "--path", argument, check=False)
+        expect(accepted.status == 0, f"accept says {accepted.stderr!r}")
+
+
 def test_a_backup_to_a_symbolic_link_reaches_its_target_or_fails(lab: Lab) -> None:
     lab.up(mounts=0)
     (target := lab.scratch / "target").write_bytes(b"older")

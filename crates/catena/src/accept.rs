@@ -38,14 +38,15 @@ pub fn run(options: &Options) -> Result<()> {
         plural(report.unchecked.len() as u64, "chain")
     );
     let mut files = Vec::from_iter(report.findings.iter().filter(|finding| finding.flaw == Flaw::InDoubt));
-    if let Some(path) = options.path.iter().find(|path| !files.iter().any(|file| is_below(file, path))) {
+    let named = Vec::from_iter(options.path.iter().map(|path| as_listed(path, &files)));
+    if let Some(path) = named.iter().find(|path| !files.iter().any(|file| is_below(file, path))) {
         bail!(
             "nothing was changed: no file at or below {} is in doubt. `catena accept` lists those that are",
             printable(&path.to_string_lossy())
         );
     }
-    files.retain(|file| options.path.is_empty() || options.path.iter().any(|path| is_below(file, path)));
-    let is_named = |path: &&String| options.path.iter().any(|named| Path::new(path).starts_with(named));
+    files.retain(|file| options.path.is_empty() || named.iter().any(|path| is_below(file, path)));
+    let is_named = |path: &&String| named.iter().any(|named| Path::new(path).starts_with(named));
     let unnamed = files.iter().flat_map(|file| paths(file)).filter(|path| is_live(path) && !is_named(path));
     let unnamed = Vec::from_iter(unnamed.map(|path| printable(path).to_string()));
     ensure!(
@@ -76,6 +77,15 @@ pub fn run(options: &Options) -> Result<()> {
         "nothing was changed. Replace or delete the files, or add --path or --all to use them as they are"
     );
     Ok(())
+}
+
+/// The list escapes some bytes. A path that matches nothing in that form is taken for a file's real name.
+fn as_listed(path: &Path, files: &[&Finding]) -> PathBuf {
+    if files.iter().any(|file| is_below(file, path)) {
+        path.into()
+    } else {
+        VolumeId(0).list_path(path.as_os_str().as_encoded_bytes()).into()
+    }
 }
 
 fn is_below(file: &Finding, directory: &Path) -> bool {

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{Client, Config, ROOT};
+use catena_meta::restore::Image;
 use catena_wire::manager::Status;
 use catena_wire::meta::{Reply, Request, VolumeId};
 
+use crate::backup::read_log;
 use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster, volumes};
 use crate::terminal::Output;
 
@@ -55,7 +57,14 @@ pub fn check_ungrafted(cluster: &Cluster, status: &Status, volume: VolumeId) -> 
     for around in volumes(status)?.into_iter().filter(|&it| it < u32::from(volume.0)) {
         let ask = || -> Result<_> {
             let leader = cluster.meta(status, around)?;
-            Ok(leader.call_blocking(&Request::Grafts, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??)
+            match leader.call_blocking(&Request::Grafts, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT) {
+                Ok(answer) => Ok(answer?),
+                // The previous release does not know that request, but its log has the answer.
+                Err(_) => {
+                    let mut image = Image::default();
+                    read_log(cluster, around, |page| image.add(&page)).map(|()| image.list_grafts())
+                }
+            }
         };
         let reply = ask()
             .with_context(|| format!("nothing was changed: cannot ask volume {around} for its grafts"))?;

@@ -13,7 +13,7 @@ use catena_wire::storage::ChunkCopy;
 use super::damage::{BackupTime, Damage, open_doubt};
 use crate::check::Expected;
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER};
-use crate::tree::{LostChunk, Tree};
+use crate::tree::Tree;
 use crate::worker::in_parallel;
 
 const THREADS: usize = 32;
@@ -69,7 +69,7 @@ pub async fn record_damage(
         tokio::time::sleep(super::STORAGE_LEASE_ENDS_AFTER).await;
     }
     Damage::record_all(changed, tree);
-    let row = |is_partial| move |(chain, chunk)| (chunk, LostChunk { chain, is_partial });
+    let row = |is_partial| move |(_, chunk): (ChainId, ChunkId)| (chunk, is_partial);
     let cut = tree.chunks_with_lost_bytes().into_iter().map(row(true));
     tree.record_lost_chunks(&cut.chain(missing.into_iter().map(row(false))).collect());
     Ok(paths)

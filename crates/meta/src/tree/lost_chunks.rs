@@ -3,23 +3,22 @@
 
 use std::collections::BTreeMap;
 
-use catena_types::{ChunkId, Feature, Place};
+use catena_types::{ChunkId, Feature};
 
 use super::{Change, LostChunk, Totals, Tree, set_counted};
 
 const REVIEWED_AT_ONCE: usize = 256;
 
 impl Tree {
-    /// Replaces the rows, which an earlier restore may have left.
-    pub fn record_lost_chunks(&mut self, all: &BTreeMap<ChunkId, LostChunk>) {
+    /// Replaces the rows, which an earlier restore may have left. `all` says of each chunk whether only its end is lost.
+    pub fn record_lost_chunks(&mut self, all: &BTreeMap<ChunkId, bool>) {
         while let Some((&chunk, _)) = self.lost_chunks.first_key_value() {
             self.set_lost_chunk(chunk, None);
         }
-        for (&chunk, &lost) in all {
-            let before = chunk.index.checked_sub(1).and_then(|index| all.get(&ChunkId { index, ..chunk }));
-            if before != Some(&lost) && self.format_level.allows(Feature::RestoreRecords) {
-                self.set_lost_chunk(chunk, Some(lost));
-            }
+        let all = Vec::from_iter(all.iter().filter(|_| self.format_level.allows(Feature::RestoreRecords)));
+        for run in all.chunk_by(|one, next| (&ChunkId { index: one.0.index + 1, ..*one.0 }, one.1) == *next) {
+            let (&first, &is_partial) = run[0];
+            self.set_lost_chunk(first, Some(LostChunk { end: first.index + run.len() as u64, is_partial }));
         }
     }
 
@@ -37,7 +36,8 @@ impl Tree {
         if lost.is_partial {
             self.inodes.get(&inode).is_some_and(|file| !file.record.lost().is_empty())
         } else {
-            self.is_named(inode, index, Place { generation, chain: lost.chain })
+            let mut runs = self.layouts_using(inode).flat_map(|layout| layout.runs());
+            runs.any(|run| run.generation == generation && run.indexes.start < lost.end && index < run.indexes.end)
         }
     }
 

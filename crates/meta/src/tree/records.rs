@@ -300,12 +300,12 @@ pub struct Displaced {
     pub after_backups: u64,
 }
 
-/// One of a file's chunks that a restore found deleted or cut short.
+/// Consecutive chunks of one generation that a restore found deleted or cut short.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostChunk {
-    /// The chain that had it.
-    pub chain: ChainId,
-    /// Only its end is lost, which the file's record says too.
+    /// The index after the last chunk.
+    pub end: u64,
+    /// Only their ends are lost, which the file's record says too.
     pub is_partial: bool,
 }
 
