@@ -9,7 +9,7 @@
 **Cause.** The replaced file's chunks are deleted at once, although chunks that a write replaces are kept for backups. The backup does not know the new file.
 
 **Fix.** From level 6, a rename records the chunks of the file that it replaces as replaced chunks, with the name that the file had. They are kept for the last two backups, as a write's are, while that name exists.
-A test on a lab broke the first version, which forgot the chunks that a write had replaced before the rename.
+A test on a lab broke the first version, which forgot the chunks that a write had replaced before the rename. It also recorded only one of a file's names.
 Keeping every deleted file would have been simpler, but then `rm` could not free a full cluster.
 
 **Cost.** Each name that is replaced by rename can hold up to three earlier versions, one for each recent backup, outside any quota. Removing the name frees them at the next sweep.

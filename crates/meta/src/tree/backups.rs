@@ -53,10 +53,16 @@ impl Tree {
     }
 
     pub fn is_kept_for_backups(&self, ChunkId { inode, generation, index }: ChunkId) -> bool {
+        let first = Displaced { origin: inode, directory: InodeId(0), name: Vec::new() };
         let has_successor = |it: &Displaced| self.find(it.directory, &it.name).is_some();
         self.replaced_in(inode, generation, index..index.saturating_add(1)).next().is_some()
             && (self.files_using(inode).any(|(_, layout)| layout.place(index).is_some())
-                || self.displaced.get(&inode).is_some_and(has_successor))
+                || self
+                    .displaced
+                    .range(first..)
+                    .map(|(it, _)| it)
+                    .take_while(|it| it.origin == inode)
+                    .any(has_successor))
     }
 
     /// The changes that record these chunks as replaced now, if a backup may name them.
@@ -87,13 +93,13 @@ impl Tree {
         for _ in self.replaced.extract_if(.., |_, row| row.after_backups < oldest) {
             self.totals -= Totals::of_replaced();
         }
-        for (_, row) in self.displaced.extract_if(.., |_, row| row.after_backups < oldest) {
+        for (row, _) in self.displaced.extract_if(.., |_, after_backups| *after_backups < oldest) {
             self.totals -= Totals::of_displaced(&row.name);
         }
     }
 
-    pub(super) fn set_displaced(&mut self, origin: InodeId, displaced: Option<Displaced>) {
-        set_counted(&mut self.displaced, origin, displaced, &mut self.totals, |_, it| {
+    pub(super) fn set_displaced(&mut self, file: Displaced, after_backups: Option<u64>) {
+        set_counted(&mut self.displaced, file, after_backups, &mut self.totals, |it, _| {
             Totals::of_displaced(&it.name)
         });
     }

@@ -37,7 +37,9 @@ impl Tree {
             self.inodes.get(&inode).is_some_and(|file| !file.record.lost().is_empty())
         } else {
             let mut runs = self.layouts_using(inode).flat_map(|layout| layout.runs());
-            runs.any(|run| run.generation == generation && run.indexes.start < lost.end && index < run.indexes.end)
+            runs.any(|run| {
+                run.generation == generation && run.indexes.start < lost.end && index < run.indexes.end
+            })
         }
     }
 

@@ -99,8 +99,8 @@ pub struct Tree {
     pub backups: Backups,
     /// By their first chunk. No two rows overlap.
     pub replaced: BTreeMap<ChunkId, Replaced>,
-    /// By the inode that created the chunks.
-    pub displaced: BTreeMap<InodeId, Displaced>,
+    /// With how many backups had been completed by then.
+    pub displaced: BTreeMap<Displaced, u64>,
     /// The first of each run of chunks that a restore found lost, for as long as a file has it.
     pub lost_chunks: BTreeMap<ChunkId, LostChunk>,
     /// The revision from which on the end of each write epoch has been recorded.
@@ -229,7 +229,7 @@ impl Tree {
             Change::Doubts { chain, doubts } => self.doubts.set(chain, doubts),
             Change::Backups(backups) => self.set_backups(backups),
             Change::Replaced { first, replaced } => self.set_replaced(first, replaced),
-            Change::Displaced { origin, displaced } => self.set_displaced(origin, displaced),
+            Change::Displaced { file, after_backups } => self.set_displaced(file, after_backups),
             Change::LostChunk { chunk, lost } => self.set_lost_chunk(chunk, lost),
             Change::Origins { inode, origins } => self.set_origins(inode, origins),
             Change::Retained { origin, retained } => self.set_retained(origin, retained),

@@ -290,14 +290,14 @@ pub struct Replaced {
 }
 
 /// The name that a file lost to another by a rename. Its chunks are kept for backups while that name exists.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Displaced {
+    /// The inode that created the chunks.
+    pub origin: InodeId,
     /// The directory that has the name.
     pub directory: InodeId,
     /// The name in that directory.
     pub name: Name,
-    /// How many backups had been completed by then.
-    pub after_backups: u64,
 }
 
 /// Consecutive chunks of one generation that a restore found deleted or cut short.
@@ -394,8 +394,8 @@ pub enum Change {
     Doubts { chain: ChainId, doubts: ChainDoubts },
     /// Needs `Feature::LockedMappings`.
     LockedMapping { inode: InodeId, state: Option<MappingState> },
-    /// Why the replaced chunks that `origin` created outlive their file. Needs `Feature::RestoreRecords`.
-    Displaced { origin: InodeId, displaced: Option<Displaced> },
+    /// How many backups had been completed when a file lost a name. Needs `Feature::RestoreRecords`.
+    Displaced { file: Displaced, after_backups: Option<u64> },
     /// Needs `Feature::RestoreRecords`.
     LostChunk { chunk: ChunkId, lost: Option<LostChunk> },
 }

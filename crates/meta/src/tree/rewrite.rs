@@ -8,7 +8,7 @@ use catena_wire::meta::Name;
 use serde::{Deserialize, Serialize};
 
 use super::snapshots::EntryKey;
-use super::{Change, Inode, Inodes, LastWrite, Tree};
+use super::{Change, Displaced, Inode, Inodes, LastWrite, Tree};
 
 /// One pass over a tree. Whatever exists for the whole of the pass is written once; the rest is covered by
 /// the changes that make or remove it.
@@ -32,7 +32,7 @@ enum Stage {
     Snapshots(Box<SnapshotCursors>),
     Replaced(Cursor<ChunkId>),
     WriteHistories(Cursor<InodeId>),
-    Displaced(Cursor<InodeId>),
+    Displaced(Cursor<Displaced>),
     LostChunks(Cursor<ChunkId>),
 }
 
@@ -91,7 +91,7 @@ impl Rewrite {
                 None => self.begin(Stage::Displaced(Cursor::Start), tree),
             },
             Stage::Displaced(cursor) => match cursor.advance(&tree.displaced) {
-                Some((origin, row)) => vec![Change::Displaced { origin, displaced: Some(row.clone()) }],
+                Some((file, &after)) => vec![Change::Displaced { file, after_backups: Some(after) }],
                 None => self.begin(Stage::LostChunks(Cursor::Start), tree),
             },
             Stage::LostChunks(cursor) => {

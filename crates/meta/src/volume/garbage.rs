@@ -231,9 +231,8 @@ impl Volume {
         for origin in self.tree.origins(inode).0.into_iter().map(|it| it.inode).chain([inode]) {
             let mut rows = self.tree.replaced.range(ChunkId { inode: origin, ..ChunkId::default() }..);
             if rows.next().is_some_and(|(first, _)| first.inode == origin) {
-                let after_backups = self.tree.backups.completed;
-                let displaced = Some(Displaced { directory, name: name.into(), after_backups });
-                self.change(Change::Displaced { origin, displaced });
+                let file = Displaced { origin, directory, name: name.into() };
+                self.change(Change::Displaced { file, after_backups: Some(self.tree.backups.completed) });
             }
         }
     }

@@ -211,6 +211,7 @@ fn a_chunk_that_a_write_replaced_stays_kept_when_a_rename_replaces_its_file() {
     rig.call(A, commit(&owned, 20, AfterCommit::Release)).unwrap();
     rig.make_written("draft", 10);
     rig.call(A, rename((ROOT, "draft"), (ROOT, "file"))).unwrap();
+    rig.volume.keep_displaced(inode, (ROOT, b"a hard link that has been removed since"));
     rig.volume.change(Change::Inode { inode, record: None });
     assert!(rig.volume.tree.is_kept_for_backups(chunk));
 }
