@@ -9,9 +9,9 @@ Two limited clients can block the writes of all other limited clients, or force 
 
 **Cause.** Nothing limits one host's requests in flight: `manager/src/planner_queue.rs` only orders them. The other limits are shares for each credentials file, of a pool that all limited clients use.
 
-**Fix.** The calls in progress of each limited credentials file draw on a budget of 256 MiB, and further ones are refused as busy. Each connection has eight of its own, so that leases are still renewed.
+**Fix.** The calls in progress of each limited credentials file draw on a budget of 256 MiB, and further ones are refused as busy. Each connection has seven of its own.
 
-**Cost.** A semaphore for each such call.
+**Cost.** A semaphore for each such call. While the budget is used up, a host that has seven calls waiting cannot renew its leases.
 
 **Still open.** Unlimited credentials have no such budget, and the delays and failovers remain.
 

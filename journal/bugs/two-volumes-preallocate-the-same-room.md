@@ -8,7 +8,7 @@
 
 **Cause.** A leader grants a preallocation from the manager's last answer, which is up to 0.2 s behind the other volumes (`meta/src/volume/preallocations.rs`).
 
-**Fix.** A preallocation of up to half of what the volume may still promise counts against that limit. A larger one is answered only once the manager has counted it.
+**Fix.** A preallocation of up to half of what the volume may still promise counts against that limit. A larger one is answered only once the manager has counted it, which it does only if it fits. The first version counted every wish, and an independent reading found that doomed ones could then take all the room.
 
 **Cost.** A large `fallocate` takes about 0.1 s longer, and waits while no manager leads.
 

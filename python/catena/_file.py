@@ -170,7 +170,14 @@ class NativeWrite(property):
     """
 
     def __init__(self) -> None:
-        super().__init__(bind_write)
+        def replace(stream: Any, write: object) -> None:
+            vars(stream).setdefault("_replaced_bind_write", stream._bind_write)
+            stream._bind_write = lambda _: write
+
+        def restore(stream: Any) -> None:
+            stream._bind_write = stream._replaced_bind_write
+
+        super().__init__(bind_write, replace, restore)
 
     def __call__(self, stream: object, data: Memory) -> Any:
         return bind_write(stream)(data)

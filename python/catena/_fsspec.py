@@ -392,6 +392,8 @@ class CatenaFileSystem(AbstractFileSystem):
         with self.client.open(path1) as source:
             if (existing := self._status(path2)) and existing.st_ino == source.stat().st_ino:
                 raise shutil.SameFileError(f"{path1} and {path2} are the same file")
+            # A copy has the same bytes, whatever their compression.
+            options.pop("compression", None)
             with self.open(path2, "wb", exclusive=_is_exclusive(mode), **options) as target:
                 _copy(source, target)
 

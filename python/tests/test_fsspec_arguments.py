@@ -5,6 +5,7 @@ import gzip
 import os
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import fsspec
 import numpy
@@ -147,3 +148,15 @@ def test_a_copy_honours_its_options(fs: Any, home: str) -> None:
     before = fs.cat_file(f"{home}/old")
     fs.transaction.complete()
     assert (before, fs.cat_file(f"{home}/old")) == (b"old", b"new")
+    fs.copy(f"{home}/new", f"{home}/copy.gz", compression="infer")
+    assert fs.cat_file(f"{home}/copy.gz") == b"new"
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_a_files_write_can_be_replaced_for_a_while(fs: Any, home: str, compression: str | None) -> None:
+    with fs.open(f"{home}/f", "wb", compression=compression) as file:
+        with mock.patch.object(file, "write", wraps=file.write) as spy:
+            file.write(b"seen, ")
+        file.write(b"unseen")
+    spy.assert_called_once_with(b"seen, ")
+    assert fs.cat_file(f"{home}/f", compression=compression) == b"seen, unseen"

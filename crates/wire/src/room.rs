@@ -16,11 +16,14 @@ pub struct RoomClaim {
     pub promised_bytes: u64,
     /// The [`Room::limit_bytes`] that it goes by until it has the answer.
     pub limit_bytes: u64,
-    /// What `fallocate` has set aside, or is waiting to.
+    /// What `fallocate` has set aside.
     pub preallocated_bytes: u64,
     /// Hosts may have buffered writes under an earlier leader's promises, whose size this leader does not know.
     #[serde(default)]
     pub has_unknown_promises: bool,
+    /// What `fallocate` is waiting to set aside. The manager counts it as preallocated if it fits.
+    #[serde(default)]
+    pub wished_bytes: u64,
 }
 
 /// The manager's answer to a [`RoomClaim`].
@@ -37,6 +40,6 @@ pub struct Room {
     /// Free space that is not available yet, because a leader that has failed or is silent may have promised it.
     #[serde(default)]
     pub withheld_bytes: u64,
-    /// The [`RoomClaim::preallocated_bytes`] that this answers, and that no other volume can now take. 0.2.0 sends none.
+    /// The claim's preallocated and wished bytes that no other volume can now take. 0.2.0 sends none.
     pub preallocated_bytes: Option<u64>,
 }

@@ -65,7 +65,9 @@ impl Claims {
         self.unknown_bytes.max(self.sum_if_silent(true, now, |it| it.limit_bytes))
     }
 
-    fn expire(&mut self, now: Moment) {
+    /// A silent volume that is not among `volumes` has been forgotten, and so are its preallocations.
+    fn expire(&mut self, volumes: &[u32], now: Moment) {
+        self.latest.retain(|&volume, &mut (_, heard_at)| now - heard_at < CLAIM_LIFETIME || volumes.contains(&volume.into()));
         for (claim, _) in self.latest.values_mut().filter(|(_, heard_at)| now - *heard_at >= CLAIM_LIFETIME) {
             (claim.promised_bytes, claim.limit_bytes, claim.has_unknown_promises) = (0, 0, false);
         }
@@ -74,23 +76,29 @@ impl Claims {
 
 impl Planner {
     /// Answers with `Room`, or with `NotYet` if the free space is unknown or the leader has a successor.
-    pub fn claim_room(&mut self, claim: RoomClaim, now: Moment) -> Response {
+    pub fn claim_room(&mut self, mut claim: RoomClaim, now: Moment) -> Response {
         let is_superseded =
             |&(later, at): &(RoomClaim, Moment)| later.term > claim.term && now - at < CLAIM_LIFETIME;
         let is_superseded = self.claims.latest.get(&claim.volume).is_some_and(is_superseded);
         let Some(age) = self.survey.age(now).filter(|_| !is_superseded) else { return Response::NotYet };
-        self.claims.expire(now);
+        let volumes = self.volumes();
+        self.claims.expire(&volumes, now);
         self.claims.latest.insert(claim.volume, (claim, now));
+        let volumes = volumes.len().max(self.claims.latest.len()) as u64;
         let (free, margin) = (self.survey.free_bytes, self.margin_bytes());
         let share_of = |bytes: u64| bytes / u64::from(self.settings.copies.max(3));
         let withheld_bytes = self.claims.withhold(share_of(free), now).min(free);
-        let unallocated = (free - withheld_bytes).saturating_sub(self.claims.sum(|it| it.preallocated_bytes));
-        let for_all = unallocated.saturating_sub(margin).min(share_of(free - withheld_bytes));
 
-        let volumes = self.volumes().len().max(self.claims.latest.len()) as u64;
         self.claims.latest.remove(&claim.volume);
         let others = &self.claims;
         let promised_by_others = others.sum_if_silent(false, now, |it| it.promised_bytes);
+        let taken = [withheld_bytes, margin, others.sum(|it| it.preallocated_bytes)];
+        let left = taken.into_iter().fold(free, u64::saturating_sub);
+        let available_bytes = left.saturating_sub(promised_by_others);
+        if claim.wished_bytes <= available_bytes.saturating_sub(claim.preallocated_bytes) {
+            claim.preallocated_bytes += claim.wished_bytes;
+        }
+        let for_all = left.saturating_sub(claim.preallocated_bytes).min(share_of(free - withheld_bytes));
         let spare = for_all.saturating_sub(promised_by_others).saturating_sub(claim.promised_bytes);
         let limit_bytes = match Bug::RoomOfferedTwice.is_on() {
             true => for_all,
@@ -99,13 +107,12 @@ impl Planner {
                 .min(claim.promised_bytes.saturating_add(spare / volumes))
                 .min(for_all - for_all / volumes / MIN_SHARE_DIVISOR * (volumes - 1)),
         };
-        let taken = [withheld_bytes, margin, promised_by_others, others.sum(|it| it.preallocated_bytes)];
         let highest = limit_bytes.max(claim.limit_bytes).max(claim.promised_bytes);
         self.claims.latest.insert(claim.volume, (RoomClaim { limit_bytes: highest, ..claim }, now));
         Response::Room(Room {
             limit_bytes,
             margin_bytes: free.min(margin) / 2,
-            available_bytes: taken.into_iter().fold(free, u64::saturating_sub),
+            available_bytes,
             age_ms: age.as_millis() as u32,
             withheld_bytes,
             preallocated_bytes: Some(match self.upgrade.level.allows(Feature::StoredClaims) {

@@ -138,6 +138,10 @@ impl RoomLedger {
         self.owners.get(&inode).copied().unwrap_or_default()
     }
 
+    fn wished_bytes(&self) -> u64 {
+        self.wishes.values().map(|&(bytes, _)| bytes).fold(0, u64::saturating_add)
+    }
+
     fn promised_bytes(&self) -> u64 {
         (self.held_bytes.saturating_sub(self.lapsed_bytes) + self.spent_bytes).try_into().unwrap_or(u64::MAX)
     }
@@ -154,7 +158,6 @@ impl RoomLedger {
 impl Volume {
     /// What to tell the manager.
     pub fn room_claim(&self, term: u64) -> RoomClaim {
-        let wishes = self.room.wishes.values().map(|&(bytes, _)| bytes);
         let has_live_owner =
             |&inode: &InodeId| self.tree.writers_of(inode).any(|it| !self.tree.is_expired(it));
         RoomClaim {
@@ -163,7 +166,8 @@ impl Volume {
             // Owners say themselves how much they need, so a quota bounds what other volumes give up for that.
             promised_bytes: self.room.promised_bytes().min(self.max_chunk_bytes().unwrap_or(u64::MAX)),
             limit_bytes: self.room.room().map_or(0, |room| room.limit_bytes),
-            preallocated_bytes: wishes.fold(self.quota_ledger.preallocated_bytes(), u64::saturating_add),
+            preallocated_bytes: self.quota_ledger.preallocated_bytes(),
+            wished_bytes: self.room.wished_bytes(),
             has_unknown_promises: self.room.inherited.iter().any(has_live_owner),
         }
     }
@@ -375,7 +379,8 @@ impl Volume {
             Supply::Awaited => return Err(self.wait_for_time()),
             Supply::Known(room, _) => room,
         };
-        if total > room.available_bytes.saturating_sub(self.room.promised_bytes()) {
+        let max_total = room.available_bytes.saturating_sub(self.room.promised_bytes());
+        if total > max_total {
             Err(if self.may_be_withheld(room, bytes) { self.wait_for_time() } else { Error::NoSpace.into() })
         } else if bytes <= self.free_room() / 2 {
             self.room.spend(bytes);
@@ -383,7 +388,9 @@ impl Volume {
         } else if room.preallocated_bytes.is_none_or(|counted| total <= counted) {
             Ok(())
         } else {
-            self.room.wishes.insert(inode, (bytes, self.now.moment));
+            if total.saturating_add(self.room.wished_bytes()) <= max_total {
+                self.room.wishes.insert(inode, (bytes, self.now.moment));
+            }
             Err(self.wait_for_time())
         }
     }

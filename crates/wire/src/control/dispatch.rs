@@ -32,8 +32,8 @@ pub const LARGE_FRAME_BUDGET_BYTES: usize = 256 << 20;
 const OWN_REPLY_BYTES: usize = 256 << 10;
 /// What a call in progress counts as, besides its request: its task, and what its handler keeps.
 const CALL_BYTES: usize = 4 << 10;
-/// The calls in progress that a connection with limited credentials may have without drawing on their budget. So a host can
-/// renew its leases whatever others with the same credentials do.
+/// The calls in progress that a connection with limited credentials may have without drawing on their budget. So a host with
+/// few calls waiting can renew its leases whatever others do.
 const OWN_CALL_BYTES: usize = 8 * CALL_BYTES;
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(20);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);

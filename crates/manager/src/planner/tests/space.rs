@@ -92,6 +92,22 @@ fn volumes_never_promise_more_together_than_there_is() {
     assert!((for_all / 10 * 9..=for_all).contains(&most), "{most} of {for_all} bytes were promised");
 }
 
+#[test]
+fn a_wish_takes_room_from_other_volumes_only_if_it_fits_and_until_its_volume_is_forgotten() {
+    let mut cluster = Cluster::of(3);
+    let wished_bytes = cluster.planner.survey.free_bytes / 5 * 3;
+    let available = |cluster: &mut Cluster, volume, wished_bytes| {
+        let claim = RoomClaim { volume, wished_bytes, ..RoomClaim::default() };
+        let Response::Room(room) = cluster.planner.claim_room(claim, cluster.now) else { panic!("no room") };
+        room.available_bytes
+    };
+    let all = available(&mut cluster, 1, wished_bytes);
+    assert_eq!(available(&mut cluster, 2, wished_bytes), all - wished_bytes);
+    assert_eq!(available(&mut cluster, 3, 0), all - wished_bytes);
+    cluster.run(seconds(31));
+    assert!(available(&mut cluster, 3, 0) > all / 10 * 9);
+}
+
 /// Five servers have drives that are 90% full, and one stays down.
 #[test]
 fn repair_leaves_room_for_checkpoints() {
