@@ -54,6 +54,8 @@ that earlier entries use. These recur everywhere:
 | [Two rolled-back drives](two-rolled-back-drives.md) | Detecting that two replicas lost the same writes, and recovering them from the third |
 | [Destroying copies](destroying-copies.md) | When a copy may be discarded, overwritten or reformatted |
 | [Data in doubt](data-in-doubt.md) | Giving an error for the bytes that a trusted copy or a restore may have wrong, and only for those |
+| [Verdicts and chain versions](verdicts-and-chain-versions.md) | Why a read that races the end of a doubt gives no old bytes |
+| [Syncs in doubt](syncs-in-doubt.md) | Failing the sync of a file whose chain has lost its writes |
 
 ## Leaders and failover
 
@@ -108,6 +110,7 @@ that earlier entries use. These recur everywhere:
 | [Paths](path-requests.md) | Why the kernel may not cache names or attributes, and what we saved without that |
 | [Room](room.md) | Refusing a write on a full cluster before it is buffered |
 | [Quotas](quotas.md) | Enforcing a quota without discarding buffered writes, and keeping etcd from filling |
+| [Checksums for stored metadata](store-checksums.md) | Noticing a damaged member of etcd, and reading around it |
 
 ## Snapshots
 
@@ -140,6 +143,7 @@ that earlier entries use. These recur everywhere:
 | [Large writes](large-writes.md) | Halving a checkpoint's CPU cost, and a stalled disk that looked like a partition |
 | [A checkpoint's cost](checkpoint-cost.md) | Further CPU savings, and failed attempts to speed up 64 KiB writes |
 | [Dropped writes](dropped-writes.md) | Making sure that the next sync reports lost buffered writes |
+| [Withheld room](withheld-room.md) | Keeping a failed leader's promises without storing them |
 
 ## Files that many hosts write
 
@@ -150,6 +154,8 @@ that earlier entries use. These recur everywhere:
 | [Ordered appends](ordered-appends.md) | Appends that return before they reach a disk, yet survive a leader's death |
 | [Large appends](large-appends.md) | Sending large records straight to storage, with no hole if an appender dies |
 | [Appends behind a checkpoint](appends-on-full-links.md) | Keeping appends moving while a checkpoint saturates every link |
+| [Long writes beside appends](long-writes.md) | Keeping an append from landing between the steps of a write |
+| [Lost locks](lost-locks.md) | Fencing a lock's former holder, and saving the stores that an unlock publishes |
 
 ## FUSE and the kernel
 
@@ -182,6 +188,7 @@ that earlier entries use. These recur everywhere:
 | [Stores across hosts](stores-across-hosts.md) | Why a file's age cannot change an answer: locks carry stores, and meta says which were overtaken |
 | [Running programs](running-programs.md) | `ETXTBSY` across hosts, at no cost to other opens |
 | [Mapped stores](mapped-stores.md) | Letting two hosts write different bytes of one page |
+| [The order of a mount's waits](order-of-waits.md) | What a call may hold while it waits for a lease |
 
 ## Python
 

@@ -67,7 +67,9 @@ impl Claims {
 
     /// A silent volume that is not among `volumes` has been forgotten, and so are its preallocations.
     fn expire(&mut self, volumes: &[u32], now: Moment) {
-        self.latest.retain(|&volume, &mut (_, heard_at)| now - heard_at < CLAIM_LIFETIME || volumes.contains(&volume.into()));
+        self.latest.retain(|&volume, &mut (_, heard_at)| {
+            now - heard_at < CLAIM_LIFETIME || volumes.contains(&volume.into())
+        });
         for (claim, _) in self.latest.values_mut().filter(|(_, heard_at)| now - *heard_at >= CLAIM_LIFETIME) {
             (claim.promised_bytes, claim.limit_bytes, claim.has_unknown_promises) = (0, 0, false);
         }
