@@ -10,6 +10,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
+| [After `catena accept`, a file whose lost bytes give `EIO` can be published](accepted-file-with-lost-bytes-can-be-published.md) | wrong answer |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
 | [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
@@ -80,6 +81,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
 | [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
+| [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
 | [On Linux 6.12, `execve` and its asynchronous read waited for each other](execve-and-its-read-waited-for-each-other.md) | hang |
@@ -374,7 +376,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An heir that had yet to be compared replaced an absentee's merged write](uncompared-heir-replaced-a-merged-write.md) | wrong answer |
 | [An unreadable block was read as zeros, if its data had their checksum](unreadable-block-was-read-as-zeros.md) | wrong answer |
 | [One misdirected write in an index gave old bytes](unverified-index-pages-were-believed.md) | wrong answer |
-| [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
 | [An inspected caller's `RWF_NOAPPEND` write was appended if its thread kept waking](waking-thread-passed-for-an-appender.md) | wrong answer |
 | [An asynchronous write that a truncate had overtaken lay past the end of the file](write-beside-a-truncate-lay-past-the-end.md) | wrong answer |
 | [A write lands after a restore has surveyed the chunks](write-lands-after-a-restores-survey.md) | wrong answer |

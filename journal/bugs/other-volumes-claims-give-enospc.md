@@ -12,6 +12,6 @@ Those limits were computed from a larger pool, and a dead leader's stays for 30 
 
 **Fix.** All volumes share one pool, computed from the free space less every preallocation. A silent leader's limit is [withheld](../withheld-room.md) from the free space before that is divided, and a write that needs those bytes waits for them.
 
-**Cost.** On a nearly full cluster, such a write waits for up to 30 s after the other leader's death.
+**Cost.** A write or an `fallocate` that needs nearly all the free space waits for up to 30 s after the other leader's death.
 
 **Test.** `test_a_preallocation_in_one_volume_leaves_the_rest_of_the_room_to_another` and `test_an_idle_volume_that_is_down_takes_no_room_from_another` in `testing/regressions/test_room.py`.

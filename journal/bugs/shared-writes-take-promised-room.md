@@ -10,6 +10,6 @@
 
 **Fix.** While under 1% of the cluster or 4 GiB is free, each write to a shared file first asks meta for room.
 
-**Cost.** A second round trip to meta for those writes, only on such a cluster.
+**Cost.** A second round trip to meta for those writes, only on such a cluster. On a full one, a shared overwrite of 16 MiB gives `ENOSPC`, as an owner's does.
 
 **Test.** `test_hosts_that_fill_a_shared_file_in_stripes_leave_other_writers_their_room` in `testing/regressions/test_room.py`.

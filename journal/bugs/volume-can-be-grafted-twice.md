@@ -1,6 +1,6 @@
 # A volume can be grafted twice, which moves working directories
 
-**Status:** fixed. **Kind:** wrong answer. **Area:** metadata and backups.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** metadata and backups.
 
 **How it showed.** One volume was grafted at two paths, which cannot be undone. A job worked under one, and another process listed the other.
 The job's `../settings` then read another directory's file.
@@ -14,4 +14,4 @@ No transaction spans volumes, so two commands that graft one volume into two oth
 
 **Cost.** `catena graft` needs a leader for each of those volumes. From the previous release's, it reads the whole log.
 
-**Test.** `test_a_second_graft_of_a_volume_does_not_move_its_working_directories` in `testing/regressions/test_grafts.py`.
+**Test.** None for simultaneous commands, a race that has not been forced yet. `test_a_second_graft_of_a_volume_does_not_move_its_working_directories` in `testing/regressions/test_grafts.py`.

@@ -47,10 +47,9 @@ def test_a_restored_table_gives_no_old_bytes_while_an_added_server_is_down(lab: 
     lab.power_cut("storage-2", added)
     lab.do("wipe", "storage-2")
     lab.each("start", *original)
-    is_refused = lab.catena(*restore, check=False).status != 0
+    expect(lab.catena(*restore, check=False).status != 0, "the restore does not wait for the missing drive")
     lab.do("start", added)
-    if is_refused:
-        lab.catena(*restore, "--without", "storage-2")
+    lab.catena(*restore, "--without", "storage-2")
     lab.do("start", "manager-0")
     read = in_thread(read_file, there)
     # The added server has lost power, so its drive cannot prove that it is current.

@@ -112,6 +112,7 @@ fn a_server_of_the_previous_release_is_heard_although_it_lists_no_chains_for_a_f
     heartbeat.targets[1].chains = Some(Vec::new());
     assert!(rebuild.hear(&heartbeat));
     assert_eq!(Vec::from_iter(rebuild.missing_drives().iter().map(|it| it.drive_number)), [Some(0)]);
+    assert_eq!(rebuild.missing(), ["storage-0".to_owned()].into());
 }
 
 #[test]
