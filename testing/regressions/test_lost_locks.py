@@ -169,7 +169,7 @@ def test_a_lost_lock_stops_only_the_processes_that_have_its_descriptor(lab: Lab)
     expect(found == [1, b"Next"], f"the former holder's status and the file are {found}")
 
 
-@pytest.mark.parametrize("ending", ["msync", "close"])
+@pytest.mark.parametrize("ending", ["msync", "close", "unlock"])
 def test_a_former_holders_store_does_not_replace_the_next_holders_write(lab: Lab, ending: str) -> None:
     lab.up()
     names = ["mapped before", "mapped after"]
@@ -184,6 +184,8 @@ def test_a_former_holders_store_does_not_replace_the_next_holders_write(lab: Lab
     mappings[0].store(0, b"late")
     mappings.append(Mapping(opened(lab.path(0, names[1])), 4))
     mappings[1].store(0, b"late")
+    if ending == "unlock":
+        expect(is_eio(attempt(fcntl.flock, guard, fcntl.LOCK_UN)), "the unlock reports no lost store")
     if ending == "close":
         attempt(os.close, guard)
         take_and_release(lab.path(0, "lock"))

@@ -175,8 +175,7 @@ def test_an_unlock_reports_the_lost_stores_of_a_file_that_has_been_unmapped(lab:
     with partition(lab):
         assert read_file(lab.path(1, "data")) == b"old"
     mapping.unmap()
-    with pytest.raises(OSError, match="Input/output"):
-        fcntl.flock(guard, fcntl.LOCK_UN)
+    expect(is_eio(in_thread(fcntl.flock, guard, fcntl.LOCK_UN).outcome()), "the unlock succeeds")
 
 
 def test_a_store_is_durable_once_a_close_has_passed_its_lock_on(lab: Lab) -> None:

@@ -65,9 +65,14 @@ impl Client {
         Ok(())
     }
 
-    /// Whether the request may drop or weaken a lock.
+    /// Whether the request may drop or weaken a lock. The holder of a lost lock takes it for held, and must learn of its dropped stores.
     pub fn may_give_up(&self, handle: Handle, lock: Lock) -> bool {
-        self.core.handles.get(handle).is_ok_and(|file| file.inode.state.lock().locks.may_give_up(&lock))
+        (lock.kind == LockKind::Unlock && self.core.lost_locks.contains(handle))
+            || self
+                .core
+                .handles
+                .get(handle)
+                .is_ok_and(|file| file.inode.state.lock().locks.may_give_up(&lock))
     }
 
     /// Whether a close of the handle by this owner may drop a lock.

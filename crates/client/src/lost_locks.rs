@@ -41,6 +41,9 @@ pub trait Inspector: Send + Sync {
     /// The handles of the caller's descriptors for `inode`.
     fn handles_of(&self, caller: Caller, inode: InodeId) -> Option<Vec<Handle>>;
 
+    /// Whether `thread` belongs to the caller's process.
+    fn has_thread(&self, caller: Caller, thread: u32) -> bool;
+
     /// The files that the caller has mapped, or has open for writing.
     fn files_of(&self, caller: Caller) -> Option<HashSet<InodeId>>;
 
@@ -163,7 +166,10 @@ pub(crate) fn check_caller() -> Result<()> {
 /// Whether stores to the file may be those of this thread's caller. No inode may be locked.
 pub(crate) fn may_caller_map(inode: &Inode) -> bool {
     Change::current().is_none_or(|change| {
-        let has_used = inode.state.lock().stores.users.contains(&change.caller.thread);
+        let (users, inspector) =
+            (inode.state.lock().stores.users.clone(), change.core.lost_locks.inspector.get());
+        let has_used =
+            users.into_iter().any(|user| inspector.is_none_or(|it| it.has_thread(change.caller, user)));
         has_used
             || change.core.lost_locks.files_of(change.caller).is_none_or(|files| files.contains(&inode.id))
     })
@@ -224,7 +230,7 @@ impl Core {
     pub fn forget_lost_lock(self: &Arc<Self>, handle: Handle) {
         if self.lost_locks.contains(handle) {
             // This fails only if the client has stopped.
-            let _ = interrupt::shielded(|| self.write_back_owned_files(|_| true));
+            let _ = interrupt::shielded(|| self.write_back_files(|_| true));
             let _ = interrupt::shielded(|| self.publish_stores(Moment::ZERO));
             self.lost_locks.table.lock().remove(&handle);
         }

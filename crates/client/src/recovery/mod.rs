@@ -129,6 +129,8 @@ impl Core {
             // The join must claim the stores that the kernel may have, and no recall may be answered without them.
             self.inodes.invalidator.awaits_callback.store(true, SeqCst);
             state.pages.may_exist = true;
+            // The writes that died with the predecessor may have been stores, whose loss an unlock must report.
+            state.stores.written_back_at = catena_types::Moment::now();
         }
         drop(state);
         self.handles.restore(inode, saved);

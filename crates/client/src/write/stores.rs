@@ -88,9 +88,8 @@ impl Client {
     /// Call before `caller` gives up a lock on `locked`. The unlock then makes its stores durable, and waits for no other process's.
     pub fn write_back_stores_of(&self, caller: Caller, locked: InodeId) -> Result<()> {
         let files = std::cell::LazyCell::new(|| self.core.lost_locks.files_of(caller));
-        self.core.write_back_owned_files(|inode| {
-            inode == locked || files.as_ref().is_none_or(|it| it.contains(&inode))
-        })
+        self.core
+            .write_back_files(|inode| inode == locked || files.as_ref().is_none_or(|it| it.contains(&inode)))
     }
 
     /// Has `write_back` called when a file's modified pages must be written back, on a thread that holds no locks. It must
@@ -149,13 +148,10 @@ impl Core {
         Ok(())
     }
 
-    /// Has the kernel write back the stores that [`Self::publish_stores`] would leave there.
-    pub fn write_back_owned_files(&self, is_wanted: impl Fn(InodeId) -> bool) -> Result<()> {
-        let is_left = |state: &State| {
-            state.owner.is_some() && !state.pages.are_staying && state.may_have_modified_pages()
-        };
+    /// [`Self::publish_stores`] leaves an owner's stores in the kernel, and this host may own any file by then.
+    pub fn write_back_files(&self, is_wanted: impl Fn(InodeId) -> bool) -> Result<()> {
         for inode in self.files_with_stores().values() {
-            if is_left(&inode.state.lock()) && is_wanted(inode.id) {
+            if inode.state.lock().may_have_modified_pages() && is_wanted(inode.id) {
                 self.write_back_stores(&mut inode.state.lock())?;
             }
         }

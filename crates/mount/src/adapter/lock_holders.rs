@@ -18,6 +18,10 @@ impl Inspector for ProcInspector {
         Some(handles.into_iter().map(Handle).collect())
     }
 
+    fn has_thread(&self, caller: Caller, thread: u32) -> bool {
+        processes::are_siblings(caller.thread, thread)
+    }
+
     fn files_of(&self, Caller { thread, user }: Caller) -> Option<HashSet<InodeId>> {
         let request = InHeader { pid: thread, uid: user, ..InHeader::default() };
         let files = self.0.run(request, move || processes::mappable_files(thread).ok())?;
