@@ -35,4 +35,4 @@ LMDB's commits make no unlock at all. Errors alone are not sufficient either, si
 At first only an exclusive lock could end that state. An SQLite database with `mmap_size` met the same conditions, and since SQLite begins with a shared lock, nobody could lock it again.
 Now a shared lock counts only if it covers a few bytes. And a wrong guess is harmless: once the locks have gone, only a descriptor that has looked for other users, and was refused, must begin with an exclusive lock.
 
-A counter in a mapping still lost one or two increments in each of two runs with 12 faults. An unlock of a lock that had already been lost looked at no stores, and so succeeded although they were dropped. It now takes the same steps as any other unlock.
+A counter in a mapping still lost one or two increments in each of two runs with 12 faults. An unlock of a lock that had already been lost looked at no stores, and so succeeded although they were dropped. It now takes the same steps as any other unlock. After a crash, an unlock also counts any lost write as a lost store.

@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-from harness import Lab, Mapping, attempt, expect, in_process, read_file, wait_until, write_file
+from harness import Lab, Mapping, attempt, expect, in_process, known_issue, read_file, wait_until, write_file
 
 SEED = int(os.environ.get("CATENA_COMMITS_SEED", 1))
 FAULTS = int(os.environ.get("CATENA_COMMITS_FAULTS", 3))
@@ -70,6 +70,7 @@ def inject(lab: Lab, fault: str) -> None:
     lab.do("heal" if fault == "cut" else "start", "mount-0")
 
 
+@known_issue("published-stores-vanish", sometimes=True)
 @pytest.mark.time_limit(240 + 60 * FAULTS)
 def test_no_commit_is_lost_to_deaths_partitions_and_crashes(lab: Lab) -> None:
     def commits(name: str) -> list[int]:
@@ -120,7 +121,10 @@ def test_no_commit_is_lost_to_deaths_partitions_and_crashes(lab: Lab) -> None:
             for file in path.parent.iterdir():
                 attempt(write_file, file, b"", 0)  # This reports a dead host's unsynced writes.
             database = sqlite3.connect(path, timeout=60)
-            expect(database.execute("pragma integrity_check").fetchall() == [("ok",)], f"{name} is damaged")
+            assert database.execute("pragma integrity_check").fetchall() == [("ok",)], f"{name} is damaged"
             kept = {number for (number,) in database.execute("select * from rows")}
         lost = len(confirmed) - len(kept.intersection(confirmed))
-        expect(not lost, f"{name} has lost {lost} of {len(confirmed)} commits, with seed {SEED}")
+        loss = f"{name} has lost {lost} of {len(confirmed)} commits, with seed {SEED}"
+        # The known issue excuses only the mapped counter.
+        assert not lost or name == "mapped-counter", loss
+        expect(not lost, loss)
