@@ -63,6 +63,9 @@ The loss is still silent:
 - if the file has a lease, or the mount's process crashes before the sync, or is replaced before the read has ended;
 - before Linux 6.16.
 
+A plain `pread` can lose its bytes too, if the pages are replaced while the kernel pins them, as by a second `mmap`. Under a file lease that is silent.
+An attempt to report such a page still missed the loss in 6 of 15 forced runs, and was not kept.
+
 **Test.** The `test_a_read_into_a_mapping_*` cases in `testing/regressions/test_mapped_stores.py`. The `*_is_not_lost_in_silence` tests there show the report, and
 `test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_second_mmap` pins the kernel's part.
 `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` covers the recall. Its asynchronous case may fail.
