@@ -27,7 +27,7 @@ mod run;
 mod upgrade;
 mod workloads;
 
-pub use recorder::{Reader, record};
+pub use recorder::{Part, Reader, record};
 pub use remote::{RemoteConfig, record_remote};
 pub use run::{Config, recheck, run};
 pub use upgrade::{UpgradeConfig, upgrade};

@@ -14,7 +14,7 @@ use crate::check::stalls::HANG;
 use crate::faults::FAILOVER;
 use crate::helper::Helper;
 use crate::history::{self, NEVER, Timeline, now};
-use crate::recorder::{READY_FILE, Reader, SCRIPT_FILE, Script};
+use crate::recorder::{READY, Reader, SCRIPT_FILE, Script};
 use crate::workloads;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -64,14 +64,11 @@ impl Round<'_> {
         }
         stage.timeline().calm();
         // Even a round that went wrong is audited: the check needs it, and it may show what else is broken.
-        let mut recorder = self.recorder("recorder", &[])?;
-        let mut readers = Vec::new();
-        let tormented = self.torment(stage, &mut recorder, &mut readers);
+        let mut callers = Vec::new();
+        let tormented = self.torment(stage, &mut callers);
         let crashed = stage.crash();
-        drop((recorder, readers));
-        let audited = crashed
-            .and_then(|()| stage.restart())
-            .and_then(|()| self.recorder("audit", &["--audit"])?.finish());
+        drop(callers);
+        let audited = crashed.and_then(|()| stage.restart()).and_then(|()| self.recorder("audit")?.finish());
         let mishaps = [tormented, audited].into_iter().filter_map(Result::err);
         stage.timeline().mishaps.extend(mishaps.map(|error| format!("{error:#}")));
         Ok(fs::write(
@@ -87,15 +84,14 @@ impl Round<'_> {
         Helper::spawn("rm", command, self.directory)?.finish()
     }
 
-    fn torment(
-        &self,
-        stage: &mut impl Stage,
-        recorder: &mut Helper,
-        readers: &mut Vec<Helper>,
-    ) -> Result<()> {
-        recorder.await_sign(|_| self.directory.join(READY_FILE).exists())?;
+    fn torment(&self, stage: &mut impl Stage, callers: &mut Vec<Helper>) -> Result<()> {
+        for part in ["files", "locks"] {
+            let mut recorder = self.recorder(part)?;
+            recorder.await_sign(|output| output.contains(READY))?;
+            callers.push(recorder);
+        }
         for reader in Reader::all(&self.script) {
-            readers.push(reader.spawn(self.directory)?);
+            callers.push(reader.spawn(self.directory)?);
         }
         let job = (self.gibps > 0.0).then(|| self.main_job()).transpose()?;
         stage.torment(self.length)?;
@@ -107,13 +103,13 @@ impl Round<'_> {
             let calls = history::load_calls(&self.directory.join(history::CALLS_FILE))?;
             Ok(calls.iter().all(|call| call.start > calm || call.end != NEVER))
         })?;
-        readers.iter_mut().chain([recorder]).try_for_each(Helper::check_running).and(job)
+        callers.iter_mut().try_for_each(Helper::check_running).and(job)
     }
 
-    fn recorder(&self, name: &str, flags: &[&str]) -> Result<Helper> {
+    fn recorder(&self, part: &str) -> Result<Helper> {
         let mut command = Command::new(std::env::current_exe()?);
-        command.arg("record").arg(self.directory).args(flags);
-        Helper::spawn(name, command, self.directory)
+        command.arg("record").arg(self.directory).arg(part);
+        Helper::spawn(&format!("recorder-{part}"), command, self.directory)
     }
 
     fn main_job(&self) -> Result<Helper> {

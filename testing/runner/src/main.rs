@@ -56,13 +56,9 @@ enum Command {
     /// The process that holds one mount's mappings, for chaos and races
     #[command(hide = true)]
     Mapper,
-    /// The process that makes the calls of a round of chaos
+    /// A process that makes the calls of a round of chaos
     #[command(hide = true)]
-    Record {
-        round: PathBuf,
-        #[arg(long)]
-        audit: bool,
-    },
+    Record { round: PathBuf, part: catena_chaos::Part },
     /// A process that keeps files open on one mount during a round of chaos
     #[command(hide = true)]
     Read {
@@ -92,7 +88,7 @@ fn run(command: Command, catena: Option<PathBuf>) -> Result<()> {
         Command::Measure(command) => catena_measure::run(command, &locate(catena)?),
         Command::Hosts => catena_fleet::serve_hosts(),
         Command::Mapper => Ok(catena_harness::mapping::serve_mappings()?),
-        Command::Record { round, audit } => catena_chaos::record(&round, audit),
+        Command::Record { round, part } => catena_chaos::record(&round, part),
         Command::Read { round, reader } => reader.run(&round),
     }
 }

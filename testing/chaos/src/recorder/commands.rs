@@ -98,7 +98,7 @@ impl Recorder {
         let mut last = String::new();
         let mut attempt = || {
             let output = self.shells.run(&[command, &lab, "--json"]);
-            last = output.clone().unwrap_or_else(|_| "it failed; see audit.log".into());
+            last = output.clone().unwrap_or_else(|_| "it failed; see recorder-audit.log".into());
             // Messages about progress come before the report.
             let report =
                 output.ok().and_then(|text| serde_json::from_str(&text[text.find(['{', '['])?..]).ok());

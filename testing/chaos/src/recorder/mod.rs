@@ -36,11 +36,13 @@ use crate::history::{self, Call, Entry, NEVER, Reply, Request, Stamp, now};
 use crate::pattern::Pattern;
 use crate::python::{self, FIRST_PYTHON_HOST};
 use crate::round::Load;
-use crate::workloads::{self, Workload, snapshots};
+use crate::workloads::{self, Workload, locks, snapshots};
 
 pub const SCRIPT_FILE: &str = "script.json";
-/// Appears once every workload runs.
-pub const READY_FILE: &str = "ready";
+/// A recorder prints this once its workloads run.
+pub const READY: &str = "recording";
+/// Above the other workloads' calls, and below the readers'.
+const FIRST_LOCK_ID: u64 = history::FIRST_AUDIT_ID / 8;
 
 /// What the conductor tells the recorder.
 #[derive(Serialize, Deserialize)]
@@ -108,13 +110,30 @@ pub struct Recorder {
     working_directory: Option<u64>,
 }
 
+/// What one of a round's recorders does.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Part {
+    /// Every workload that takes no locks.
+    Files,
+    /// These need a process of their own. One that loses a lock can change no file, and one that loses stores hears so at its next unlock.
+    Locks,
+    Audit,
+}
+
+impl Part {
+    fn includes(self, workload: &Workload) -> bool {
+        self == Self::Audit || (self == Self::Locks) == (workload.name == locks::WORKLOAD.name)
+    }
+}
+
 /// Records a round's workloads until killed, or else its audit. Ends with its standard input.
-pub fn record(round: &Path, audit: bool) -> Result<()> {
+pub fn record(round: &Path, part: Part) -> Result<()> {
     end_with_conductor();
-    let script = Script::load(round)?;
-    let (name, first_id) = match audit {
-        true => (history::AUDIT_FILE, history::FIRST_AUDIT_ID),
-        false => (history::CALLS_FILE, 1),
+    let (script, audit) = (Script::load(round)?, part == Part::Audit);
+    let (name, first_id) = match part {
+        Part::Files => (history::CALLS_FILE, 1),
+        Part::Locks => (history::CALLS_FILE, FIRST_LOCK_ID),
+        Part::Audit => (history::AUDIT_FILE, history::FIRST_AUDIT_ID),
     };
     let log = fs::File::options().create(true).append(true).open(round.join(name))?;
     let hosts = script.hosts(round, audit)?;
@@ -122,7 +141,7 @@ pub fn record(round: &Path, audit: bool) -> Result<()> {
         script.operator.as_ref().map(|it| Shells::start(&it.binary)).transpose()?.unwrap_or_default();
     let recorder = Recorder { script, hosts, shells, log, next_id: first_id.into(), working_directory: None };
     let recorder: &Recorder = Box::leak(Box::new(recorder));
-    let chosen = recorder.script.chosen().into_iter();
+    let chosen = recorder.script.chosen().into_iter().filter(|workload| part.includes(workload));
     if audit {
         let calls = history::load_calls(&round.join(history::CALLS_FILE))?;
         // A call that fails is in the log, where the check finds it.
@@ -134,7 +153,7 @@ pub fn record(round: &Path, audit: bool) -> Result<()> {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         ensure!((workload.start)(recorder).is_ok(), "cannot start {}; see {name}", workload.name);
     }
-    fs::write(round.join(READY_FILE), "")?;
+    println!("{READY}");
     loop {
         std::thread::park();
     }
@@ -194,22 +213,6 @@ impl Recorder {
                 }
             }
         });
-    }
-
-    /// Runs `start` on a thread that has no descriptor but the log's. To a mount, the actors that it spawns are another process, so a
-    /// lock that they lose stops no other workload.
-    pub fn with_own_descriptors(&self, start: impl FnOnce() + Send) {
-        let log = std::os::fd::AsRawFd::as_raw_fd(&self.log);
-        let start = || {
-            for (first, last) in [(log + 1, i32::MAX), (3, log - 1)].into_iter().filter(|it| it.0 <= it.1) {
-                // SAFETY: only this thread's copies are closed, and it has not used them.
-                let status =
-                    unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) };
-                assert_eq!(status, 0, "close_range fails: {}", std::io::Error::last_os_error());
-            }
-            start()
-        };
-        std::thread::scope(|scope| drop(scope.spawn(start)));
     }
 
     /// For an actor that cannot go on once it is unsure what the file system holds.

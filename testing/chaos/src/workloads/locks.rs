@@ -23,11 +23,6 @@ const FILES: [(&str, LockStyle, bool); 4] = [
 ];
 
 fn start(recorder: &'static Recorder) -> Outcome {
-    recorder.with_own_descriptors(|| spawn_holders(recorder));
-    Ok(())
-}
-
-fn spawn_holders(recorder: &'static Recorder) {
     for (host, (path, style, is_long)) in recorder.mounts().flat_map(|host| FILES.map(|file| (host, file))) {
         let usual_ms = if is_long && !recorder.spared().contains(&host) { 1500 } else { 30 };
         recorder.spawn(move |random| {
@@ -47,6 +42,7 @@ fn spawn_holders(recorder: &'static Recorder) {
             }
         });
     }
+    Ok(())
 }
 
 /// The holders died in the crash, so their locks must come free.

@@ -5,7 +5,7 @@ mod append;
 mod checkpoint;
 mod claims;
 pub mod kept;
-mod locks;
+pub mod locks;
 mod mappings;
 mod modes;
 mod moves;
