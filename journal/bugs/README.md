@@ -538,6 +538,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
 | [Chaos rejected a store that other hosts saw only after its `msync`](chaos-saw-a-store-late-on-another-host.md) | broken promise |
+| [The random fault test failed on two errors that the documents require](chaos-took-documented-errors-for-violations.md) | faulty test |
 | [A host's checkpoint crowded appends out of a slow network](checkpoint-crowds-out-appends.md) | broken promise |
 | [Checks excused wrong answers, or skipped themselves](checks-excused-wrong-answers.md) | broken promise |
 | [CI never ran the Python package's tests or the confined mounts'](ci-skipped-python-and-confined-mounts.md) | broken promise |

@@ -9,6 +9,9 @@ from . import schedule, suites
 from .costs import Costs
 from .jobs import Result
 
+# The summary repeats these lines, for a reader who has only the end of the log.
+CAUSE = re.compile(r"^(?:Round .*seed|VIOLATION|E   |.*panicked at.*\n|.* -> .*os error).*", re.MULTILINE)
+MAX_CAUSE_LINES = 4
 MAX_OUTPUT_LINES = 300
 
 
@@ -41,7 +44,7 @@ def summarise(results: list[Result]) -> None:
         print(f"{suite:12} {len(own):5} {failed:7} {sum(seconds):8.0f} {max(seconds):8.0f}")
     for result in results:
         if not result.has_passed:
-            print(f"FAILED: {result.job}")
+            print(f"FAILED: {result.job}", *CAUSE.findall(result.output)[:MAX_CAUSE_LINES], sep="\n    ")
 
 
 def main() -> int:

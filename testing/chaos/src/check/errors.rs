@@ -1,5 +1,6 @@
 //! Checks errors. No error may reach an application unless its own host was lost, or the error reports writes
-//! that some host dropped then, or [`Crashes`] excuses it, or the call was in a deleted snapshot. A failed write-back must keep being reported.
+//! that some host dropped then, or [`Crashes`] excuses it, or the call was in a deleted snapshot, or two stores collided.
+//! A failed write-back must keep being reported.
 
 use std::cell::LazyCell;
 use std::collections::HashMap;
@@ -8,7 +9,7 @@ use std::ops::Range;
 use super::Violation;
 use super::crashes::{Crashes, persists};
 use crate::history::{Access, Call, Flush, History, Mapped, Reply, Request, Time, Timeline};
-use crate::workloads::snapshots;
+use crate::workloads::{mappings, snapshots};
 
 /// How a host says that it was lost. Any other error, such as `ENOENT`, is a claim about the files.
 const HOST_LOST: [i32; 3] = [libc::EIO, libc::ENOTCONN, libc::ECONNABORTED];
@@ -31,7 +32,9 @@ fn is_excused(history: &History, call: &Call) -> bool {
         Reply::Failed(errno) if HOST_LOST.contains(&errno) && was_hit() => true,
         Reply::Failed(errno) => {
             errno == libc::EIO
-                && (reports_dropped_writes(history, call) || reports_loss_of(history, call, |_, _| true))
+                && (reports_dropped_writes(history, call)
+                    || mappings::is_excused_by_collision(history, call)
+                    || reports_loss_of(history, call, |_, _| true))
         }
         Reply::ShortWrite(_) => was_hit(),
         _ => true,

@@ -13,7 +13,7 @@ use rand::RngExt;
 use super::{Workload, overwrite, plain};
 use crate::CHUNK;
 use crate::check::Violation;
-use crate::history::{Access, Call, Flush, History, Mapped, Mode, Request, SECOND, Time, now};
+use crate::history::{Access, Call, Flush, History, Mapped, Mode, Reply, Request, SECOND, Time, now};
 use crate::pattern::WORD;
 use crate::recorder::{Outcome, Recorder, mount_beside, rest};
 
@@ -31,6 +31,8 @@ const FILES: [(&str, Mapped, Mapped); 5] = [
 const PAGE: u64 = 4096;
 /// A mount that has been frozen needs a moment to notice that its lease has ended.
 const WAKE_UP_TIME: Time = 2 * SECOND;
+/// Hosts take turns with the pages of a file that has changed this recently.
+const TIME_OF_TURNS: Time = 30 * SECOND;
 /// Each watcher's rest between reads. Only one that has rested for long can begin a read late in its mount's
 /// pause, after another host has been given the file.
 const RESTS_MS: [Range<u64>; 4] = [0..60, 5_000..20_000, 5_000..20_000, 5_000..20_000];
@@ -121,4 +123,58 @@ fn earliest(history: &History, look: &Call) -> Time {
     let hits = history.timeline.hits_during(look.host, history.opened(look), look.end);
     let hits = hits.filter(|hit| hit.killed || hit.until.saturating_add(WAKE_UP_TIME) >= look.start);
     hits.map(|hit| hit.from).fold(look.start, Time::min)
+}
+
+/// Whether the call reports the one refused merge that this workload can meet: two hosts' first stores to the same word of a file
+/// that has long been unchanged. The other store must have succeeded.
+pub fn is_excused_by_collision(history: &History, call: &Call) -> bool {
+    let word = |call: &Call| match call.request {
+        Request::Write { offset, .. } if call.path == CONTESTED => Some(offset),
+        _ => None,
+    };
+    let stores = || history.calls.iter().filter(|call| word(call).is_some());
+    let collides = |loser: &Call, winner: &Call| {
+        let first = loser.start.min(winner.start);
+        let is_recent =
+            |store: &Call| store.answered() && store.end < first && first < store.start + TIME_OF_TURNS;
+        (winner.answered() && winner.host != loser.host && word(winner) == word(loser))
+            && (winner.start < loser.end && loser.start < winner.end)
+            && !stores().any(is_recent)
+    };
+    let is_reported = |store: &&Call| {
+        store.id == call.id
+            || (call.request == Request::Close && store.handle == call.handle && !store.answered())
+    };
+    call.reply == Reply::Failed(libc::EIO)
+        && call.path == CONTESTED
+        && stores().filter(is_reported).any(|loser| stores().any(|winner| collides(loser, winner)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::sketch::{Sketch, write};
+
+    #[test]
+    fn only_simultaneous_stores_to_one_word_of_an_unchanged_file_may_collide() {
+        let is_excused = |has_changed, rival_host, rival_word, is_simultaneous| {
+            let mut sketch = Sketch::default();
+            let [own, rival] = [0, rival_host].map(|host| sketch.open_to_write(host, CONTESTED));
+            if has_changed {
+                sketch.through(own, write(CHUNK, WORD, 1), Reply::Done);
+            }
+            if is_simultaneous {
+                sketch.begin(rival, write(rival_word, WORD, 2));
+            }
+            let failed = [write(0, WORD, 3), Request::Close]
+                .map(|request| sketch.through(own, request, Reply::Failed(libc::EIO)).clone());
+            sketch.through(rival, write(rival_word, WORD, 4), Reply::Done);
+            failed.map(|call| is_excused_by_collision(&sketch.history(), &call))
+        };
+        assert_eq!(is_excused(false, 1, 0, true), [true; 2]);
+        assert_eq!(is_excused(true, 1, 0, true), [false; 2]);
+        assert_eq!(is_excused(false, 0, 0, true), [false; 2]);
+        assert_eq!(is_excused(false, 1, CHUNK, true), [false; 2]);
+        assert_eq!(is_excused(false, 1, 0, false), [false; 2]);
+    }
 }

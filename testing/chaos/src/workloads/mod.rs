@@ -6,7 +6,7 @@ mod checkpoint;
 mod claims;
 pub mod kept;
 pub mod locks;
-mod mappings;
+pub mod mappings;
 mod modes;
 mod moves;
 mod names;
