@@ -1,0 +1,145 @@
+"""A mount that runs out of descriptors or threads may wait or fail, but loses nothing and is never wrong."""
+
+import contextlib
+import fcntl
+import itertools
+import mmap
+import os
+import resource
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from harness import (
+    MIB,
+    PAGE,
+    AsyncIo,
+    Lab,
+    Mapping,
+    attempt,
+    expect,
+    in_thread,
+    known_issue,
+    read_file,
+    summary,
+    write_file,
+)
+
+OLD, NEW = b"old", b"new"
+ROUNDS = 10
+SHORTAGE_SECONDS = 0.3
+STACK_BYTES = 1024 * MIB
+
+
+@contextlib.contextmanager
+def no_free_descriptor(pid: int) -> Iterator[None]:
+    used = {int(name) for name in os.listdir(f"/proc/{pid}/fd")}
+    lowest_free = next(number for number in itertools.count() if number not in used)
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (lowest_free, limits[1]))
+    try:
+        yield
+    finally:
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+
+
+def refuse_threads(pid: int) -> None:
+    """Leaves the process addresses for its data, but none for a stack. `RLIMIT_NPROC` does not bind root."""
+    lowest = None
+    while True:
+        size = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * PAGE
+        # A thread that ends makes room for another.
+        if lowest is None or size < lowest - STACK_BYTES // 2:
+            lowest = size
+            resource.prlimit(pid, resource.RLIMIT_AS, (size + STACK_BYTES * 3 // 4, resource.RLIM_INFINITY))
+        time.sleep(0.005)
+
+
+def open_before_another_host_appends(lab: Lab, name: str) -> int:
+    """Host 0's kernel remembers the size from before `NEW`."""
+    here, there = lab.paths(name)
+    write_file(here, OLD)
+    file = os.open(here, os.O_WRONLY)
+    write_file(there, NEW, len(OLD))
+    return file
+
+
+# The short last part must be received while the kernel is still copying the first, which is a race.
+@known_issue("request-overtakes-a-write-without-descriptors", sometimes=True)
+def test_a_long_append_replaces_nothing_while_its_mount_has_no_free_descriptor(lab: Lab) -> None:
+    def append(file: int) -> int:
+        return AsyncIo.write(file, b"x" * (16 * MIB + 1), 0, os.RWF_APPEND).wait()
+
+    lab.up()
+    for number in range(ROUNDS):
+        file = open_before_another_host_appends(lab, f"log-{number}")
+        with no_free_descriptor(lab.pid("mount-0")):
+            call = in_thread(append, file)
+            call.has_ended(SHORTAGE_SECONDS)
+        outcome = call.outcome(60)
+        found = read_file(lab.path(1, f"log-{number}"), 0, len(OLD + NEW))
+        expect(found == OLD + NEW, f"the append gives {outcome!r}, and the log begins with {summary(found)}")
+
+
+# The unlock must be received while the kernel is still copying the write, which is a race.
+@known_issue("request-overtakes-a-write-without-descriptors", sometimes=True)
+def test_no_write_lands_after_its_unlock_while_its_mount_has_no_free_descriptor(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, OLD, 16 * MIB)
+    first, second = os.open(here, os.O_RDWR), os.open(there, os.O_RDWR)
+    buffer = mmap.mmap(-1, 12 * MIB)
+    buffer[:] = OLD * (len(buffer) // len(OLD))
+
+    def submit_and_unlock() -> None:
+        write = AsyncIo(AsyncIo.WRITE, first, buffer, 0)
+        try:
+            fcntl.flock(first, fcntl.LOCK_UN)
+        finally:
+            write.wait()
+
+    def write_under_the_lock() -> None:
+        fcntl.flock(second, fcntl.LOCK_EX)
+        os.pwrite(second, NEW, 0)
+        os.fsync(second)
+        fcntl.flock(second, fcntl.LOCK_UN)
+
+    for _ in range(ROUNDS):
+        fcntl.flock(first, fcntl.LOCK_EX)
+        next_holder = in_thread(write_under_the_lock).settle(0.05)
+        with no_free_descriptor(lab.pid("mount-0")):
+            holder = in_thread(submit_and_unlock)
+            holder.has_ended(SHORTAGE_SECONDS)
+        holder.outcome(60)
+        # The shortage may have failed the first unlock.
+        fcntl.flock(first, fcntl.LOCK_UN)
+        next_holder.result()
+        expect(os.pread(second, len(NEW), 0) == NEW, "the former holder's write replaces a synced one")
+
+
+@known_issue("lock-from-the-end-without-descriptors")
+def test_a_lock_counts_from_the_true_end_while_its_mount_has_no_free_descriptor(lab: Lab) -> None:
+    lab.up()
+    file, other = open_before_another_host_appends(lab, "log"), os.open(lab.path(1, "log"), os.O_WRONLY)
+    # A limit of zero also holds if the mount closes a descriptor meanwhile.
+    resource.prlimit(lab.pid("mount-0"), resource.RLIMIT_NOFILE, (0, 0))
+    if attempt(fcntl.lockf, file, fcntl.LOCK_EX, 1, 0, os.SEEK_END) is None:
+        rival = attempt(fcntl.lockf, other, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, len(OLD + NEW))
+        expect(rival is not None, "two hosts have locked the byte after the end of the log")
+
+
+# The drop can get the room of a thread that has just ended.
+@known_issue("mapping-stays-stale-without-threads", sometimes=True)
+def test_a_cut_off_hosts_pages_are_gone_although_its_mount_can_start_no_thread(lab: Lab) -> None:
+    lab.up()
+    lab.kill("mount-0")
+    lab.do("start", "mount-0", environment={"RUST_MIN_STACK": str(STACK_BYTES)})
+    here, there = lab.paths("file")
+    write_file(there, OLD)
+    mapping = Mapping(os.open(here, os.O_RDONLY), PAGE, writable=False)
+    assert mapping.load(0, len(OLD)) == OLD
+    in_thread(refuse_threads, lab.pid("mount-0"))
+    lab.do("cut", "mount-0")
+    write_file(there, NEW, 0)
+    found = attempt(mapping.try_load, 0, len(OLD), seconds=3)
+    expect(found != OLD, "a load gives the old bytes after another host's synced write")
