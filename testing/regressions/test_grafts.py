@@ -1,5 +1,6 @@
 """A volume has one place in the tree, and holds up no other volume while it is down."""
 
+import errno
 import fcntl
 import os
 import signal
@@ -20,6 +21,8 @@ from harness import (
     write_file,
 )
 from harness.commands import Command
+
+OWNER, STRANGER = 1001, 1002
 
 
 def spawn_meta(lab: Lab, volume: int) -> Command:
@@ -84,7 +87,6 @@ def test_a_volume_that_is_grafted_is_neither_grafted_in_another_nor_forgotten(la
         expect("grafted at /volume-2" in said, f"{command} says {said!r}")
 
 
-@known_issue("down-volume-blocks-its-parent-directory")
 def test_a_lookup_in_a_volume_that_is_down_does_not_hold_up_the_directory_above_it(lab: Lab) -> None:
     lab.up("--volumes=2")
     write_file(lab.path(0, "settings"), b"top")
@@ -95,6 +97,43 @@ def test_a_lookup_in_a_volume_that_is_down_does_not_hold_up_the_directory_above_
     expect(eventually(lambda: all(call.has_ended() for call in calls), 15), "calls in volume 0 wait")
     for call in calls:
         call.result()
+
+
+@pytest.mark.parametrize("was_used", [False, True], ids=["new", "used"])
+def test_calls_that_lock_the_parent_of_a_graft_are_answered_while_its_volume_is_down(lab: Lab, was_used: bool) -> None:
+    lab.up("--volumes=2")
+    here, there = lab.paths("volume-1")
+    fcntl.flock(os.open(lab.path(0, "lock"), os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+    if was_used:
+        here.stat()
+    there.chmod(0o750)  # No lease on the volume's root is left.
+    lab.kill("meta-1")
+    calls = [(os.mkdir, here), (os.rmdir, here), (os.rename, here, lab.path(0, "other"))]
+    outcomes = [attempt(*call, seconds=15) for call in calls]
+    errors = [getattr(outcome, "errno", None) for outcome in outcomes]
+    expect(errors == [errno.EEXIST, errno.EBUSY, errno.EBUSY], f"the calls give {outcomes}")
+
+
+@pytest.mark.parametrize("first", [OWNER, STRANGER], ids=["owner first", "stranger first"])
+def test_callers_who_find_a_graft_while_its_volume_is_down_get_the_rights_that_it_gives(lab: Lab, first: int) -> None:
+    def start(user: int, *words: str) -> Command:
+        command = lab.spawn(*words, lab.path(0, "volume-1"), user=user)
+        expect(not command.has_ended(1), f"{words} does not wait, and says {command.output()!r}")
+        return command
+
+    lab.up("--volumes=2")
+    os.chown(lab.path(1, "volume-1"), OWNER, OWNER)
+    lab.path(1, "volume-1").chmod(0o700)
+    lab.kill("meta-1")
+    users = [first, OWNER + STRANGER - first]
+    calls = [(user, start(user, "perl", "-e", "chmod 0700, shift or die $!")) for user in users]
+    calls += [(user, start(user, "ls")) for user in users]
+    status = start(STRANGER, "stat", "-c", "%u %a")
+    expect(attempt(os.mkdir, lab.path(0, "new"), seconds=15) is None, "a call in volume 0 waits")
+    lab.do("start", "meta-1")
+    for user, call in calls:
+        expect((call.result().status == 0) == (user == OWNER), f"user {user} gets {call.output()!r}")
+    expect(status.result().stdout == f"{OWNER} 700\n", f"stat gives {status.output()!r}")
 
 
 @known_issue("down-volume-blocks-unlocks")

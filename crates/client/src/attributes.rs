@@ -13,7 +13,7 @@ use catena_wire::meta::{
 use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
-use crate::{Client, Error, Handle, Result};
+use crate::{Client, Error, Handle, Result, interrupt};
 
 /// An inode's attributes, as `stat` reports them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,6 +170,12 @@ impl Client {
     pub fn getattr(&self, inode: InodeId) -> Result<Attributes> {
         let inode = self.core.inode(inode)?;
         Ok(Attributes::new(inode.id, &self.core.status(&inode)?))
+    }
+
+    /// As [`Self::getattr`], but returns `None` after about `limit`, or sooner if the volume has been silent for a lease's length.
+    pub fn getattr_within(&self, inode: InodeId, limit: Duration) -> Result<Option<Attributes>> {
+        let is_silent = self.core.inode(inode)?.session.is_running_out();
+        interrupt::within(if is_silent { Duration::ZERO } else { limit }, || self.getattr(inode))
     }
 
     /// As [`Self::getattr`], but it fails rather than cost a silent writer its lease.

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, MutexGuard};
 use rustix::io::Errno;
@@ -21,7 +21,11 @@ thread_local! {
 /// effect. Once a change has been sent, the call returns only when meta has made sure that it cannot overtake a later
 /// call.
 #[derive(Clone, Debug, Default)]
-pub struct Interrupt(Arc<AtomicBool>);
+pub struct Interrupt {
+    is_raised: Arc<AtomicBool>,
+    /// When it counts as raised in any case.
+    deadline: Option<Instant>,
+}
 
 impl Interrupt {
     /// Runs `call`. Its waits on this thread end with `EINTR` once [`Interrupt::raise`] has been called.
@@ -31,7 +35,7 @@ impl Interrupt {
 
     /// Interrupts the guarded calls, within about 50 ms. It cannot be undone.
     pub fn raise(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.is_raised.store(true, Ordering::Relaxed);
     }
 
     /// The one that guards this thread.
@@ -40,7 +44,7 @@ impl Interrupt {
     }
 
     pub fn is_raised(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.is_raised.load(Ordering::Relaxed) || self.deadline.is_some_and(|it| Instant::now() >= it)
     }
 }
 
@@ -54,6 +58,15 @@ fn with_current<T>(interrupt: Option<Interrupt>, call: impl FnOnce() -> T) -> T 
 /// Runs a step that must not be left half done.
 pub(crate) fn shielded<T>(call: impl FnOnce() -> T) -> T {
     with_current(None, call)
+}
+
+/// Runs a call that changes nothing. Returns `None` if it is still waiting after `limit`.
+pub(crate) fn within<T>(limit: Duration, call: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
+    let limited = Interrupt { deadline: Some(Instant::now() + limit), ..current() };
+    match limited.guard(call) {
+        Err(error) if error.is_errno(Errno::INTR) => check().map(|()| None),
+        outcome => outcome.map(Some),
+    }
 }
 
 /// This thread's interrupt, to pass to a thread that works on its behalf.

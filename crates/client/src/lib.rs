@@ -68,6 +68,7 @@ pub use handle::{Handle, OpenOptions};
 pub use handover::HandoverGuard;
 pub use interrupt::Interrupt;
 pub use lost_locks::{Caller, Inspector};
+pub use names::Entry;
 pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
 pub use read::keeper::LeaseKeeper;
 pub use read::pages::PageLease;

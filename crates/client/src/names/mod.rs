@@ -6,3 +6,5 @@ mod namespace;
 pub(crate) mod prefetch;
 mod snapshots;
 pub(crate) mod view_cache;
+
+pub use namespace::Entry;

@@ -19,10 +19,29 @@ use crate::inode::Inode;
 use crate::session::Session;
 use crate::{Attributes, Client, Creator, Error, Result};
 
+/// What a name leads to, as far as its directory's volume knows.
+#[derive(Clone, Copy, Debug)]
+pub enum Entry<T = Attributes> {
+    Inode(T),
+    /// The root of another volume.
+    Graft(VolumeId),
+}
+
 impl Client {
     /// Unless the file is open here, its size and times may be behind those of [`Client::getattr`].
     pub fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
-        let (inode, attributes) = self.core.lookup(parent, name)?;
+        match self.lookup_in_volume(parent, name)? {
+            Entry::Inode(attributes) => Ok(attributes),
+            Entry::Graft(volume) => self.getattr(volume.root()),
+        }
+    }
+
+    /// As [`Self::lookup`], but waits for no other volume than the parent's.
+    pub fn lookup_in_volume(&self, parent: InodeId, name: &[u8]) -> Result<Entry> {
+        let (inode, attributes) = match self.core.lookup_in_volume(parent, name)? {
+            Entry::Inode(found) => found,
+            Entry::Graft(volume) => return Ok(Entry::Graft(volume)),
+        };
         let state = inode.state.lock();
         let (is_immutable, is_open) = (state.is_immutable, state.opens > 0);
         drop(state);
@@ -30,9 +49,9 @@ impl Client {
             self.core.learn_whether_immutable(parent)?;
         } else if attributes.kind == Kind::File && is_open {
             // The kernel truncates a file's mappings to whatever size it is told, so an open file's size must be exact.
-            return Ok(Attributes::new(inode.id, &self.core.status(&inode)?));
+            return Ok(Entry::Inode(Attributes::new(inode.id, &self.core.status(&inode)?)));
         }
-        Ok(attributes)
+        Ok(Entry::Inode(attributes))
     }
 
     /// Whether all of these names, each in its directory, lead to `inode` at one moment during the call. Separate
@@ -106,7 +125,7 @@ impl Client {
         let releases = Vec::from_iter(self.core.release_directory_early(parent));
         let inode = creator.new_inode(Kind::File);
         let operation = Operation::RestoreFile { view, parent, name: name.to_vec(), inode };
-        Ok(self.core.call_for_entry(&session, releases, operation, parent, name)?.1)
+        Ok(self.core.follow(self.core.call_for_entry(&session, releases, operation, parent, name)?)?.1)
     }
 
     pub fn readlink(&self, inode: InodeId) -> Result<Vec<u8>> {
@@ -129,7 +148,8 @@ impl Client {
             .into_iter()
             .chain(self.core.release_directory_early(parent));
         let operation = Operation::Link { inode, parent, name: name.to_vec() };
-        let found = self.core.call_for_entry(&target.session, releases.collect(), operation, parent, name)?;
+        let entry = self.core.call_for_entry(&target.session, releases.collect(), operation, parent, name)?;
+        let found = self.core.follow(entry)?;
         // As in a lookup, the kernel adopts the size. The link has been made, so a failure here is not the call's.
         let is_followed = target.state.lock().following.handles > 0;
         Ok(is_followed.then(|| self.getattr(inode).ok()).flatten().unwrap_or(found.1))
@@ -246,11 +266,15 @@ type Found = (Arc<Inode>, Attributes);
 
 impl Core {
     pub fn lookup(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Found> {
+        self.follow(self.lookup_in_volume(parent, name)?)
+    }
+
+    fn lookup_in_volume(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Entry<Found>> {
         if let Some(found) = self.lookup_cached(parent, name) {
-            return Ok(found);
+            return Ok(Entry::Inode(found));
         }
         if let Some(volume) = self.inodes.graft(parent, name) {
-            return self.root_of(volume);
+            return Ok(Entry::Graft(volume));
         }
         let directory = self.inode(parent)?;
         let state = directory.state.lock();
@@ -269,7 +293,7 @@ impl Core {
         };
         drop(state);
         if is_immutable && let Some(found) = self.lookup_in_pages(&directory, name)? {
-            return Ok(found);
+            return Ok(Entry::Inode(found));
         }
         self.call_for_entry(&directory.session, Vec::new(), operation, parent, name).inspect_err(|error| {
             if error.is(meta::Error::NotFound) {
@@ -287,8 +311,11 @@ impl Core {
         (is_leased && inode.session.is_valid()).then(|| (inode.clone(), attributes))
     }
 
-    fn root_of(self: &Arc<Self>, volume: VolumeId) -> Result<Found> {
-        let root = self.inode(volume.root())?;
+    fn follow(self: &Arc<Self>, entry: Entry<Found>) -> Result<Found> {
+        let root = match entry {
+            Entry::Inode(found) => return Ok(found),
+            Entry::Graft(volume) => self.inode(volume.root())?,
+        };
         let attributes = Attributes::new(root.id, &self.status(&root)?);
         Ok((root, attributes))
     }
@@ -298,7 +325,7 @@ impl Core {
         let parent_release = self.release_directory_early(parent);
         let inode = NewInode { renew_parent: parent_release.is_some(), ..inode };
         let operation = Operation::Create { parent, name: name.to_vec(), inode };
-        self.call_for_entry(&session, Vec::from_iter(parent_release), operation, parent, name)
+        self.follow(self.call_for_entry(&session, Vec::from_iter(parent_release), operation, parent, name)?)
     }
 
     /// Makes a call that finds or makes the entry `name` in `parent`.
@@ -309,7 +336,7 @@ impl Core {
         operation: Operation,
         parent: InodeId,
         name: &[u8],
-    ) -> Result<Found> {
+    ) -> Result<Entry<Found>> {
         let (reply, ticket) = session.call_releasing(releases, operation)?;
         let apply_info = |name: &[u8], info: &InodeInfo| {
             let inode = self.inodes.get_or_insert(info.inode, session);
@@ -325,11 +352,11 @@ impl Core {
             (inode, attributes)
         };
         match reply {
-            Reply::InodeInfo(info) => Ok(apply_info(name, &info)),
+            Reply::InodeInfo(info) => Ok(Entry::Inode(apply_info(name, &info))),
             Reply::Found(found) => {
                 found.following.iter().for_each(|(name, info)| drop(apply_info(name, info)));
                 self.inode(parent)?.state.lock().prefetcher.record(&found, Moment::now());
-                Ok(apply_info(name, &found.info))
+                Ok(Entry::Inode(apply_info(name, &found.info)))
             }
             Reply::Created(created) => {
                 self.apply_parent_info(
@@ -338,11 +365,11 @@ impl Core {
                     &created,
                     ticket.sent,
                 );
-                Ok(apply_info(name, &created.info))
+                Ok(Entry::Inode(apply_info(name, &created.info)))
             }
             Reply::Volume(volume) => {
                 self.inodes.add_graft(parent, name, volume);
-                self.root_of(volume)
+                Ok(Entry::Graft(volume))
             }
             _ => Err(Error::unexpected_reply()),
         }
@@ -382,8 +409,9 @@ impl Core {
         let mut locked = Vec::new();
         for &(parent, name) in names.iter().filter(|_| self.has_used_locks.load(SeqCst)) {
             // A client that has just lost a lock has lost its names leases too, so the name may not be cached.
-            let inode = match self.lookup(parent, name) {
-                Ok((inode, _)) => inode,
+            let inode = match self.lookup_in_volume(parent, name) {
+                Ok(Entry::Inode((inode, _))) => inode,
+                Ok(Entry::Graft(_)) => continue,
                 Err(error) if error.is(meta::Error::NotFound) => continue,
                 Err(error) => return Err(error),
             };
@@ -408,7 +436,7 @@ impl Core {
     }
 
     fn prepare_to_move(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Option<Release>> {
-        let (inode, _) = self.lookup(parent, name)?;
+        let Entry::Inode((inode, _)) = self.lookup_in_volume(parent, name)? else { return Ok(None) };
         self.prepare_to_publish(&inode)?;
         let is_directory = inode.state.lock().is_directory();
         if is_directory {

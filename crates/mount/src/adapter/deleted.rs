@@ -49,7 +49,8 @@ impl Adapter {
     }
 }
 
-fn remembered_attributes(node: u64) -> Option<Attributes> {
+/// What the kernel has for the node, with no links.
+pub(super) fn remembered_attributes(node: u64) -> Option<Attributes> {
     let status = remembered_status(node).ok()?;
     let time = |time: StatxTimestamp| join_time(time.tv_sec, time.tv_nsec);
     Some(Attributes {

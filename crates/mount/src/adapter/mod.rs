@@ -9,6 +9,7 @@ mod allocate;
 mod attributes;
 mod copy;
 mod deleted;
+mod grafts;
 mod immutable;
 mod inherited;
 mod joined_reads;

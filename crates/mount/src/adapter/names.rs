@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use catena_client::{Attributes, Creator, Handle, InodeId, Kind, OpenOptions, RenameMode};
+use catena_client::{Attributes, Creator, Entry, Handle, InodeId, Kind, OpenOptions, RenameMode};
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
@@ -67,7 +67,10 @@ impl Adapter {
     }
 
     fn find(&self, header: InHeader, dentry: &Dentry) -> catena_client::Result<Attributes> {
-        let found = self.client.lookup(dentry.parent, &dentry.name);
+        let found = self.client.lookup_in_volume(dentry.parent, &dentry.name).and_then(|entry| match entry {
+            Entry::Inode(found) => Ok(found),
+            Entry::Graft(volume) => self.attributes_of_graft(header, volume.root()),
+        });
         let Err(error) = &found else { return found };
         if let Some(earlier) = self.retries.found_at(header.pid, dentry)
             && error.errno() == libc::ENOENT
@@ -195,9 +198,11 @@ impl Adapter {
                 Err(Errno::EXIST) if !options.exclusive => {}
                 Err(errno) => return Err(errno),
             }
-            match self.client.lookup(dentry.parent, name).errno() {
-                Ok(found) => {
-                    if found.kind == Kind::File {
+            match self.client.lookup_in_volume(dentry.parent, name).errno() {
+                Ok(entry) => {
+                    if let Entry::Inode(found) = entry
+                        && found.kind == Kind::File
+                    {
                         self.retries.expect(header.pid, dentry, found.inode);
                     }
                     return Err(Errno::STALE);
@@ -246,7 +251,7 @@ impl Adapter {
         let mut directories = Vec::new();
         let mut find = |dentry| {
             let Dentry { parent, name, .. }: &Dentry = dentry;
-            let found = self.client.lookup(*parent, name).ok()?;
+            let Ok(Entry::Inode(found)) = self.client.lookup_in_volume(*parent, name) else { return None };
             let is_moved = |&node: &u64| {
                 found.kind == Kind::Directory
                     && self.nodes.first_dentry(node).is_some_and(|it| it.parent_node == dentry.parent_node)

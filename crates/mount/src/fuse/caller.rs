@@ -16,7 +16,7 @@ use rustix::thread::CapabilitySet;
 
 use super::abi::InHeader;
 use super::caller_memory::{CallerWrite, Source, Submission};
-use super::compat::RawCall;
+use super::compat::{RawCall, Width};
 use super::inspections::open_proc;
 use super::thread_state::{ProcessorUse, ThreadState};
 
@@ -304,9 +304,29 @@ fn poll_system_call(
 
 /// The arguments of the thread's system call, if it is seen to be in the call with this `number`. As [`system_call`], this waits.
 pub fn arguments(thread: u32, number: libc::c_long) -> Option<[u64; 6]> {
+    raw_call(thread).filter(|call| call.number == number).map(|call| call.arguments)
+}
+
+/// Whether the thread's call may set the mode, the owners or the times of a path. As [`system_call`], this waits.
+pub fn may_change_attributes(thread: u32) -> Option<bool> {
+    const FCHMODAT2: libc::c_long = 452;
+    let call = raw_call(thread)?;
+    Some(match call.number {
+        libc::SYS_fchmodat | FCHMODAT2 | libc::SYS_fchownat | libc::SYS_utimensat => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_chmod
+        | libc::SYS_chown
+        | libc::SYS_lchown
+        | libc::SYS_utime
+        | libc::SYS_utimes
+        | libc::SYS_futimesat => true,
+        _ => call.width == Width::Bits32,
+    })
+}
+
+fn raw_call(thread: u32) -> Option<RawCall> {
     system_call(thread)?;
-    let call = RawCall::parse(&read(thread, "syscall").ok()?)?.to_native(thread);
-    (call.number == number).then_some(call.arguments)
+    Some(RawCall::parse(&read(thread, "syscall").ok()?)?.to_native(thread))
 }
 
 /// Whether the thread is seen to have an `RLIMIT_FSIZE`.
