@@ -1,6 +1,5 @@
 """Runs each test that takes the `lab` fixture in a sandbox of its own. See README.md."""
 
-import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -38,7 +37,7 @@ def pytest_pyfunc_call(pyfuncitem):
 
     def run() -> None:
         if pyfuncitem.get_closest_marker("skip_silent_witnesses"):
-            os.environ["CATENA_UNSAFE_SKIP_SILENT_WITNESSES"] = "true"
+            lab.options.append("--flag=meta=--unsafe-skip-silent-witnesses")
         pyfuncitem.obj(**arguments)
 
     try:

@@ -95,7 +95,7 @@ pub struct Config {
     /// For tests only: release changes without the witnesses that have not answered for half a second
     // Lets a test freeze every storage server, to hold a write in flight while meta goes on. Off because an old copy of
     // the store can then be served. Never turn it on elsewhere. See journal/named-witnesses.md.
-    #[arg(long, hide = true, env = "CATENA_UNSAFE_SKIP_SILENT_WITNESSES")]
+    #[arg(long, hide = true)]
     pub unsafe_skip_silent_witnesses: bool,
 
     #[command(flatten)]

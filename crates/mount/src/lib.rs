@@ -67,7 +67,7 @@ pub struct Config {
     // Spares each write on such a mount the wait for the drives and for meta. Off because a host that dies after `sync`
     // would lose writes that the call had confirmed. Turn it on if the host's programs rely only on `fsync` and
     // `close`. See journal/one-kind-of-mount.md.
-    #[arg(long, env = "CATENA_BUFFER_WITHOUT_SYNCFS")]
+    #[arg(long)]
     pub buffer_without_syncfs: bool,
     /// Memory for the reads and writes that are being served; further callers wait
     #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::MIN_MIB)..))]

@@ -26,6 +26,7 @@ class Lab:
         self.scratch = scratch
         self.directory = scratch / "lab"
         self.binary = scratch / "catena"
+        self.options: list[str] = []  # For each `up`, besides its own.
         self._forgotten = {}
 
     def up(self, *options, servers=3, drives=1, mounts=2, cache_mib=64):
@@ -36,7 +37,7 @@ class Lab:
             f"--mounts={mounts}",
             f"--cache-mib={cache_mib}",
         ]
-        self.do("up", *sizes, *options)
+        self.do("up", *sizes, *self.options, *options)
         os.environ.update(setting.split("=", 1) for setting in shlex.split(self.do("env").stdout)[1:])
 
     # Programs
