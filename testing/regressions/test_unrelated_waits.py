@@ -24,7 +24,6 @@ from harness import (
 from test_stuck_leaders import SlowLink, with_flag
 
 
-@known_issue("absent-witnesses-block-reads")
 def test_a_listing_goes_on_while_an_unrelated_change_waits_for_the_witnesses(lab: Lab) -> None:
     lab.up()
     lab.path(0, "corpus/shard").mkdir(parents=True)
@@ -34,6 +33,31 @@ def test_a_listing_goes_on_while_an_unrelated_change_waits_for_the_witnesses(lab
     assert not in_thread(os.mkdir, lab.path(0, "runs/next")).has_ended(2)
     found = attempt(os.listdir, lab.path(1, "corpus"), seconds=15)
     expect(found == ["shard"], f"another host's listing gives {found!r}")
+
+
+def test_other_calls_that_change_nothing_go_on_while_a_change_waits_for_the_witnesses(lab: Lab) -> None:
+    lab.up("--volumes=2")
+    (corpus := lab.path(0, "corpus")).mkdir()
+    lab.path(0, "runs").mkdir()
+    write_file(corpus / "shard", b"")
+    os.link(corpus / "shard", corpus / "link")
+    os.setxattr(corpus / "shard", "user.tag", b"value")
+    lab.catena("snapshot", "create", corpus, "first")
+    wait_until(lambda: "the witnesses are" in lab.log("meta-0"), "the volume has witnesses")
+    lab.signal(signal.SIGSTOP, *lab.servers())
+    assert not in_thread(os.mkdir, lab.path(0, "runs/next")).has_ended(2)
+    os.chdir(lab.path(1, "corpus"))
+    calls = {
+        "getxattr": lambda: os.getxattr("shard", "user.tag") == b"value",
+        "listxattr": lambda: os.listxattr("shard") == ["user.tag"],
+        "a stat of two links": lambda: os.path.samefile("shard", "../corpus/link"),
+        "a snapshot's listing": lambda: sorted(os.listdir(".snapshots/first")) == ["link", "shard"],
+        "another volume's listing": lambda: os.listdir("../volume-1") == [],
+    }
+    for name, call in calls.items():
+        expect((outcome := attempt(call, seconds=15)) is True, f"{name} gives {outcome!r}")
+    listing = in_thread(os.listdir, "../runs")
+    expect(not listing.has_ended(1) or listing.result() == [], "a listing shows a change that may yet be lost")
 
 
 @known_issue("dead-host-stops-a-schedule")

@@ -204,13 +204,18 @@ impl Volume {
         }
     }
 
-    /// Lookups are most of the traffic, and wait only for changes to what they found.
+    /// A call that changes nothing waits only for changes to what it has read. If there are none, its answer is also true of the
+    /// durable state. Other changes may take long, as when the witnesses are away.
     fn gate(&self, waiter: &Waiter, response: &Response) -> Gate {
         match (&waiter.operation, response) {
             (
                 Operation::Lookup { parent, name, .. } | Operation::LookupWithPrefetch { parent, name, .. },
                 Err(Error::NotFound),
             ) if !self.tree.orphans.contains(parent) => self.journal.gate_of_absence(*parent, name),
+            (
+                Operation::Lookup { parent, name, .. } | Operation::LookupWithPrefetch { parent, name, .. },
+                Ok(Reply::InodeInfo(info)),
+            ) if name == b".." => self.gate_of_attributes(*parent).max(self.gate_of_attributes(info.inode)),
             (Operation::Lookup { name, .. } | Operation::LookupWithPrefetch { name, .. }, _)
                 if name == b".." =>
             {
@@ -220,11 +225,23 @@ impl Volume {
                 Operation::Lookup { .. }
                 | Operation::Acquire { .. }
                 | Operation::Locate { .. }
+                | Operation::Open { .. }
                 | Operation::FollowSize { .. }
                 | Operation::AnnounceSize { .. },
                 Ok(Reply::InodeInfo(info)),
-            ) => self.gate_of_info(info),
-            (_, Ok(Reply::Found(found))) => self.gate_of_info(&found.info),
+            ) => self.gate_of_attributes(info.inode),
+            (_, Ok(Reply::Found(found))) => self.gate_of_attributes(found.info.inode),
+            (_, Ok(Reply::Volume(volume))) => self.journal.gate_of_entries(volume.root()),
+            (
+                &Operation::List { directory: inode, .. }
+                | &Operation::ListViews { directory: inode, .. }
+                | &Operation::CheckNames { inode, .. }
+                | &Operation::ListXattrs { inode },
+                Ok(_),
+            )
+            | (&Operation::GetXattr { inode, .. }, Ok(_) | Err(Error::NoXattr)) => {
+                self.journal.gate_of_entries(self.tree.view(inode).map_or(inode, |view| view.snapshot.root))
+            }
             (
                 Operation::ResumeWriting { inode, .. } | Operation::SetWriter { inode, is_writer: true, .. },
                 Ok(_),
@@ -245,9 +262,9 @@ impl Volume {
         }
     }
 
-    fn gate_of_info(&self, info: &InodeInfo) -> Gate {
-        let durable = self.durable_directory(info.inode).is_some();
-        if durable { Gate::default() } else { self.journal.gate_of_inode(info.inode) }
+    fn gate_of_attributes(&self, inode: InodeId) -> Gate {
+        let durable = self.durable_directory(inode).is_some();
+        if durable { Gate::default() } else { self.journal.gate_of_inode(inode) }
     }
 
     fn resume(&mut self, waiter: &Waiter) -> Attempt<Reply> {

@@ -11,7 +11,7 @@ use catena_types::InodeId;
 use super::Output;
 use crate::drive_witnesses::needs_witnesses;
 use crate::log::Group;
-use crate::tree::{Change, Record, Snapshot, Tree, digest};
+use crate::tree::{Change, Link, Record, Snapshot, Tree, digest};
 
 /// The group that must be durable before an output is released. The default waits for nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +25,8 @@ struct PendingGroup {
     write_epochs: BTreeSet<InodeId>,
     /// The [`digest`] of each name that was removed.
     removed: BTreeSet<u64>,
+    /// The directories whose entries have changed, and the inodes that have got a name.
+    linked: BTreeSet<InodeId>,
     held: Vec<Output>,
 }
 
@@ -58,6 +60,10 @@ impl Journal {
             }
             Change::Entry { directory, cookie, link: None } => {
                 self.open.removed.insert(digest(directory, &tree.entries[&(directory, cookie)].name));
+                self.open.linked.insert(directory);
+            }
+            Change::Entry { directory, link: Some(Link { inode, .. }), .. } => {
+                self.open.linked.extend([directory, inode])
             }
             _ => {}
         }
@@ -74,6 +80,11 @@ impl Journal {
 
     pub fn gate_of_inode(&self, inode: InodeId) -> Gate {
         self.gate_of(|pending| pending.inodes.contains_key(&inode))
+    }
+
+    /// As [`Self::gate_of_inode`], and also for the inode's entries and its new names. Another volume's root has no record here.
+    pub fn gate_of_entries(&self, inode: InodeId) -> Gate {
+        self.gate_of(|pending| pending.inodes.contains_key(&inode) || pending.linked.contains(&inode))
     }
 
     pub fn gate_of_write_epoch(&self, inode: InodeId) -> Gate {
