@@ -60,6 +60,19 @@ def test_other_calls_that_change_nothing_go_on_while_a_change_waits_for_the_witn
     expect(not listing.has_ended(1) or listing.result() == [], "a listing shows a change that may yet be lost")
 
 
+def test_a_snapshot_does_not_wait_for_that_of_another_tree(lab: Lab) -> None:
+    lab.up()
+    for tree in "stalled", "other":
+        lab.path(0, tree).mkdir()
+        write_file(lab.path(0, f"{tree}/file"), b"data")
+    lab.kill("storage-1", "storage-2")
+    in_thread(os.truncate, lab.path(0, "stalled/file"), 2).result()  # Its trim needs a second copy.
+    stalled = lab.spawn(lab.binary, "snapshot", "create", lab.path(0, "stalled"), "first")
+    assert not stalled.has_ended(2), stalled.output()
+    lab.catena("snapshot", "create", lab.path(1, "other"), "first")
+    expect(not stalled.has_ended(1), "the snapshot has waited until the other one gave up")
+
+
 @known_issue("dead-host-stops-a-schedule")
 def test_a_schedule_goes_on_after_one_writers_host_has_died(lab: Lab) -> None:
     lab.up()

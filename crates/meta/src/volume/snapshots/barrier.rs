@@ -9,6 +9,7 @@
 //! This is the one case in which a waiting call holds something. It cannot deadlock, because no client needs a new
 //! lease or entry in order to answer a recall. A barrier is not stored: after a failover, the retried call begins again.
 
+use std::collections::BTreeMap;
 use std::mem::replace;
 use std::time::Duration;
 
@@ -27,21 +28,28 @@ pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(30);
 const DIRECTORY_COST: usize = 4;
 /// Every file that was last truncated needs a repair. The volume's other jobs must not queue behind all of those.
 const MAX_REPAIRS_AT_ONCE: usize = 256;
+/// A barrier that has waited this long for its members no longer holds up the snapshots of other trees.
+const STALLED_AFTER: Duration = Duration::from_millis(500);
+/// Each change to an entry is checked against every barrier.
+const MAX_BARRIERS: usize = 64;
 
-/// A volume has one barrier at a time.
+/// The client and the sequence number of a call that creates a snapshot.
+type CallId = (ClientId, u64);
+
+/// Barriers take turns, unless they have stalled. No barrier's tree lies within another's.
 #[derive(Debug, Default)]
 pub struct Barriers {
-    current: Option<Barrier>,
+    current: BTreeMap<CallId, Barrier>,
     /// The next barrier begins later than this, so that the calls which waited for the last one get their turn.
     last_ended: Moment,
 }
 
 #[derive(Debug)]
 struct Barrier {
-    /// The client and the sequence number of the call that creates the snapshot.
-    call: (ClientId, u64),
     root: InodeId,
     began: Moment,
+    /// When the walk last made a step.
+    walked: Moment,
     members: MemberSet,
     /// The directories that have yet to be read, each with the cookie to go on from.
     unread: Vec<(InodeId, u64)>,
@@ -49,10 +57,10 @@ struct Barrier {
 }
 
 impl Barrier {
-    fn new(call: (ClientId, u64), root: InodeId, began: Moment) -> Self {
+    fn new(root: InodeId, began: Moment) -> Self {
         let mut members = MemberSet::default();
         members.insert(root);
-        Self { call, root, began, members, unread: vec![(root, 0)], has_recalled_readers: false }
+        Self { root, began, walked: began, members, unread: vec![(root, 0)], has_recalled_readers: false }
     }
 
     fn walk_one_step(&mut self, tree: &Tree, budget: usize) -> Result<(), Error> {
@@ -81,36 +89,59 @@ impl Barrier {
     }
 }
 
+fn call_of(waiter: &Waiter) -> CallId {
+    (waiter.client, waiter.sequence)
+}
+
 impl Volume {
+    fn may_begin_barrier(&self, root: InodeId) -> bool {
+        let (Barriers { current, last_ended }, now) = (&self.barriers, self.now.moment);
+        let may_pass = |other: &Barrier| {
+            other.unread.is_empty()
+                && now - other.walked >= STALLED_AFTER
+                && !self.is_linked_within(root, other.root)
+                && !self.is_linked_within(other.root, root)
+        };
+        now > *last_ended && current.len() < MAX_BARRIERS && current.values().all(may_pass)
+    }
+
+    fn is_linked_within(&self, directory: InodeId, root: InodeId) -> bool {
+        self.tree.inode(directory).is_ok_and(|it| it.record.links > 0) && self.tree.is_within(directory, root)
+    }
+
     /// Succeeds once the call has the barrier, and the barrier has found all of its members. Returns their number.
     pub(super) fn find_members(&mut self, waiter: &Waiter, root: InodeId) -> Attempt<u64> {
-        let (call, now) = ((waiter.client, waiter.sequence), self.now.moment);
-        if self.barriers.current.is_none() && now > self.barriers.last_ended {
-            self.barriers.current = Some(Barrier::new(call, root, now));
+        let (call, now) = (call_of(waiter), self.now.moment);
+        if !self.barriers.current.contains_key(&call) && self.may_begin_barrier(root) {
+            self.barriers.current.insert(call, Barrier::new(root, now));
         }
-        let Some(barrier) = self.barriers.current.as_mut().filter(|it| it.call == call && it.root == root)
-        else {
+        let Some(barrier) = self.barriers.current.get_mut(&call).filter(|it| it.root == root) else {
             return Err(self.wait_for_time());
         };
         if now - barrier.began >= BARRIER_TIMEOUT {
             return Err(Error::SnapshotTimedOut.into());
+        }
+        if !barrier.unread.is_empty() {
+            barrier.walked = now;
         }
         barrier.walk_one_step(&self.tree, self.settings.snapshot_step_entries)?;
         if barrier.unread.is_empty() { Ok(barrier.members.count()) } else { Err(self.wait_for_time()) }
     }
 
     /// Succeeds once no member has a write epoch or an unwritten append. Recalls all their writers at once.
-    pub(super) fn quiesce_members(&mut self) -> Attempt {
+    pub(super) fn quiesce_members(&mut self, waiter: &Waiter) -> Attempt {
+        let call = call_of(waiter);
         let appended = self.tree.appending.keys().filter(|&&inode| self.backlogs.is_pending(inode));
         let written = self.tree.write_epochs.keys().chain(appended).copied();
         let is_in_use =
             |&inode: &InodeId| self.tree.is_being_written(inode) || self.backlogs.is_pending(inode);
         let (in_use, mut unrepaired): (Vec<_>, Vec<_>) =
-            written.filter(|&inode| self.is_behind_barrier(inode)).partition(is_in_use);
+            written.filter(|&inode| self.barriers.current[&call].covers(inode)).partition(is_in_use);
         let mut result =
             if unrepaired.len() > MAX_REPAIRS_AT_ONCE { Err(self.wait_for_time()) } else { Ok(()) };
         // All at once, or a slow reader would delay each group of repairs. The barrier withholds new leases.
-        if self.barriers.current.as_mut().is_some_and(|it| !replace(&mut it.has_recalled_readers, true)) {
+        if self.barriers.current.get_mut(&call).is_some_and(|it| !replace(&mut it.has_recalled_readers, true))
+        {
             unrepaired.iter().for_each(|&inode| _ = self.recall_modes(inode, &self.expired_mappers(inode)));
         }
         unrepaired.truncate(MAX_REPAIRS_AT_ONCE);
@@ -128,9 +159,9 @@ impl Volume {
 
     /// Whether [`Self::quiesce_members`] would take a write lease or appends from a session that has expired, and may yet
     /// return. Even with every write synced, that would drop the stores to its mappings, and fail its descriptors.
-    pub(super) fn has_member_with_expired_writer(&self) -> bool {
+    pub(super) fn has_member_with_expired_writer(&self, waiter: &Waiter) -> bool {
         let is_at_risk = |&&(inode, client): &&(InodeId, ClientId)| {
-            self.tree.is_expired(client) && self.is_behind_barrier(inode)
+            self.tree.is_expired(client) && self.barriers.current[&call_of(waiter)].covers(inode)
         };
         let mut appenders = self.tree.early_appends.keys().filter(is_at_risk);
         self.tree.writers.iter().any(|writer| is_at_risk(&writer))
@@ -140,13 +171,15 @@ impl Volume {
     }
 
     /// For the call that has the barrier, in the attempt that ends the call.
-    pub(super) fn take_members(&mut self) -> MemberSet {
-        std::mem::take(&mut self.barriers.current.as_mut().expect("the call has the barrier").members)
+    pub(super) fn take_members(&mut self, waiter: &Waiter) -> MemberSet {
+        std::mem::take(
+            &mut self.barriers.current.get_mut(&call_of(waiter)).expect("the call has the barrier").members,
+        )
     }
 
     /// Ends the barrier if it belongs to this call, which is being answered.
     pub(in crate::volume) fn end_barrier(&mut self, waiter: &Waiter) {
-        if self.barriers.current.take_if(|it| it.call == (waiter.client, waiter.sequence)).is_some() {
+        if self.barriers.current.remove(&call_of(waiter)).is_some() {
             self.barriers.last_ended = self.now.moment;
             self.waiters.wake_all();
         }
@@ -154,13 +187,12 @@ impl Volume {
 
     /// Makes an operation wait if it would change the entries of a tree that has a barrier, or the size of a member.
     pub(in crate::volume) fn pass_barrier(&self, operation: &Operation) -> Attempt {
-        let Some(barrier) = &self.barriers.current else { return Ok(()) };
-        let is_linked = |parent| self.tree.inode(parent).is_ok_and(|parent| parent.record.links > 0);
-        let is_within = |parent| is_linked(parent) && self.tree.is_within(parent, barrier.root);
+        let is_within =
+            |parent| self.barriers.current.values().any(|it| self.is_linked_within(parent, it.root));
         match *operation {
             // It keeps its place among the file's calls.
             Operation::SetAttributes { inode, changes }
-                if changes.size.is_some() && barrier.covers(inode) =>
+                if changes.size.is_some() && self.is_behind_barrier(inode) =>
             {
                 Err(AttemptError::Wait(inode))
             }
@@ -171,7 +203,7 @@ impl Volume {
 
     /// Whether new write leases and appends on the file must wait for a snapshot.
     pub(in crate::volume) fn is_behind_barrier(&self, inode: InodeId) -> bool {
-        self.barriers.current.as_ref().is_some_and(|barrier| barrier.covers(inode))
+        self.barriers.current.values().any(|barrier| barrier.covers(inode))
     }
 
     /// Whether a new lease must wait for a snapshot. A reader waits only until its own file is at rest, since a repair

@@ -179,14 +179,14 @@ impl Volume {
             return Err(Error::VolumeFull.into());
         }
         // Nobody has asked for a scheduled snapshot, so it is tried again later rather than cost a host its writes.
-        if waiter.is_scheduled && self.has_member_with_expired_writer() {
+        if waiter.is_scheduled && self.has_member_with_expired_writer(waiter) {
             return Err(Error::SnapshotTimedOut.into());
         }
         let container = self.tree.container_of(directory);
         let recalled = self.recall_for(&[container.unwrap_or(directory)], &[]);
-        self.quiesce_members().and(recalled)?;
+        self.quiesce_members(waiter).and(recalled)?;
 
-        let members = self.take_members();
+        let members = self.take_members(waiter);
         let container = container.unwrap_or_else(|| self.create_container(directory));
         let root = self.store_snapshot(directory, container, name, members);
         self.set_entry((container, name), Some((root, Kind::Directory)));

@@ -160,6 +160,29 @@ fn a_lost_writer_is_fenced_first_and_a_stalled_fence_fails_the_snapshot_but_free
 }
 
 #[test]
+fn a_stalled_snapshot_holds_up_only_the_snapshots_of_trees_that_overlap_its_own() {
+    let mut rig = Rig::with_snapshots();
+    let [stalled, other] = ["stalled", "other"].map(|name| rig.make(ROOT, name, Kind::Directory));
+    let file = rig.make(stalled, "file", Kind::File);
+    rig.info(B, acquire(file, Want::Own));
+    rig.peer(B).behaviour = Behaviour::Manual;
+    let [first, around] = [stalled, ROOT].map(|directory| rig.send(A, create_snapshot(directory, "s")));
+    let beside = rig.send(C, create_snapshot(other, "s"));
+    assert_eq!(rig.wait(beside, Duration::from_secs(1)), Some(Ok(Reply::Done)));
+    let held_up = rig.send(C, create(stalled, "new", new_inode(Kind::File)));
+    assert_eq!([first, around, held_up].map(|call| rig.answer(call)), [None, None, None]);
+    rig.make(other, "new", Kind::File);
+
+    for notice in rig.notices(B) {
+        rig.answer_notice(B, notice);
+    }
+    assert_eq!(
+        [first, around].map(|call| rig.wait(call, Duration::from_secs(1))),
+        [const { Some(Ok(Reply::Done)) }; 2]
+    );
+}
+
+#[test]
 fn a_snapshot_trims_all_truncated_files_but_not_all_at_once() {
     let (mut rig, files) = (Rig::with_snapshots(), 600);
     for number in 0..files {
