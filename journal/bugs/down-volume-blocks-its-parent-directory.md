@@ -15,6 +15,7 @@ or checks a permission, and holds no lock while that request waits. `rename` and
 
 The kernel does not ask again before `chmod`, `chown` or `utimensat`. With root as the provisional owner, the true owner would get `EPERM`. So the first caller is made the owner, the mount
 repeats the check once the volume is back, and later lookups for these three calls wait as before.
+At first the owner still got `EPERM` in 5 runs of 20, because the kernel ignored her lookup's reply while another request was correcting the node. That lookup now waits for the correction.
 
 **Cost.** While a volume is down, each lookup of its graft can hold the parent's lock for 0.3 s, or for 50 ms once the host's lease has ended. `statx` with `AT_STATX_DONT_SYNC` can show the provisional attributes.
 

@@ -39,6 +39,7 @@ def test_other_calls_that_change_nothing_go_on_while_a_change_waits_for_the_witn
     lab.up("--volumes=2")
     (corpus := lab.path(0, "corpus")).mkdir()
     lab.path(0, "runs").mkdir()
+    lab.path(0, "volume-1/data").mkdir()
     write_file(corpus / "shard", b"")
     os.link(corpus / "shard", corpus / "link")
     os.setxattr(corpus / "shard", "user.tag", b"value")
@@ -52,7 +53,7 @@ def test_other_calls_that_change_nothing_go_on_while_a_change_waits_for_the_witn
         "listxattr": lambda: os.listxattr("shard") == ["user.tag"],
         "a stat of two links": lambda: os.path.samefile("shard", "../corpus/link"),
         "a snapshot's listing": lambda: sorted(os.listdir(".snapshots/first")) == ["link", "shard"],
-        "another volume's listing": lambda: os.listdir("../volume-1") == [],
+        "another volume's listing": lambda: os.listdir("../volume-1") == ["data"],
     }
     for name, call in calls.items():
         expect((outcome := attempt(call, seconds=15)) is True, f"{name} gives {outcome!r}")

@@ -23,18 +23,39 @@ const MAX_WAIT_FOR_ROOT: Duration = Duration::from_millis(250);
 impl Adapter {
     /// The attributes with which to answer a lookup that has led to the `root` of another volume.
     pub(super) fn attributes_of_graft(&self, header: InHeader, root: InodeId) -> Result<Attributes> {
-        if let Some(found) = self.client.getattr_within(root, MAX_WAIT_FOR_ROOT)? {
-            return Ok(found);
-        }
-        let mut nodes = self.nodes.all(root).into_iter().rev().filter(|&node| self.device.has_node(node));
-        let Some(remembered) = nodes.find_map(remembered_attributes) else {
-            return Ok(closed_directory(root, header));
+        let found = match self.client.getattr_within(root, MAX_WAIT_FOR_ROOT)? {
+            Some(found) => found,
+            None => match self.provisional_attributes(header, root) {
+                Some(provisional) => return Ok(provisional),
+                None => self.client.getattr(root)?,
+            },
+        };
+        self.nodes
+            .all(root)
+            .into_iter()
+            .for_each(|node| self.replace_provisional_owners(node, header, &found));
+        Ok(found)
+    }
+
+    /// `None` if the caller needs the true owners.
+    fn provisional_attributes(&self, header: InHeader, root: InodeId) -> Option<Attributes> {
+        let Some(remembered) = self.nodes.all(root).into_iter().rev().find_map(remembered_attributes) else {
+            return Some(closed_directory(root, header));
         };
         let may_change = move || caller::may_change_attributes(header.pid);
-        if self.inspections.run(header, may_change) != Some(false) {
-            return self.client.getattr(root);
+        (self.inspections.run(header, may_change) == Some(false))
+            .then_some(Attributes { links: 2, ..remembered })
+    }
+
+    /// When the volume returns, another request may be correcting the node. The kernel then ignores this lookup's reply.
+    fn replace_provisional_owners(&self, node: u64, header: InHeader, found: &Attributes) {
+        let known = self.nodes.access(node, |kernel| kernel.known()).flatten();
+        if known.is_none_or(|it| it.owners != found.owners())
+            && remembered_attributes(node).is_some_and(|it| it.owners() != found.owners())
+        {
+            // A failed lookup would unmount what is mounted on the name.
+            let _ = self.apply_access(node, header, found);
         }
-        Ok(Attributes { links: 2, ..remembered })
     }
 }
 
