@@ -15,7 +15,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -92,8 +91,6 @@ def test_a_standby_takes_over_from_a_leader_whose_link_to_etcd_is_slow(lab, kind
     expect_service(lab, "calls wait")
 
 
-# On a busy machine the leader can also miss a renewal, and so lose its term.
-@known_issue("narrow-link-to-etcd-stalls-changes", sometimes=True)
 def test_a_standby_takes_over_from_a_leader_whose_link_to_etcd_is_too_narrow_for_its_changes(lab):
     lab.up("--etcd")
     files = [lab.path(0, f"file-{number}") for number in range(32)]

@@ -23,6 +23,7 @@ use crate::lineage::LineageGuard;
 use crate::log::{Page, Reader, SLACK_BYTES, read_page};
 use crate::metrics::{CallRate, Metrics};
 use crate::relay::Relay;
+use crate::stalled_commits::watch_commits;
 use crate::term::Term;
 use crate::volume::Settings;
 use crate::witnesses::{PositionSigner, Witnesses};
@@ -37,7 +38,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const SCHEDULE_FAILS: &str = "snapshot_schedule_fails";
 const UNANNOUNCED: &str = "meta_refused";
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(300);
-/// A leader that cannot reach its witnesses stays out of the election for this long.
+/// A leader that has given way stays out of the election for this long.
 const GIVE_WAY_FOR: Duration = Duration::from_secs(1);
 /// The standby may do no better, so a server gives way at most this often.
 const GIVE_WAY_INTERVAL: Duration = Duration::from_secs(20);
@@ -157,7 +158,12 @@ impl Leadership {
             () = term.until_contradicted() => true,
             outcome = watch_fleet(&term, &lineage_guard, may_give_way) => {
                 outcome?;
-                self.give_way(&term).await;
+                self.give_way(&term, "cannot reach the volume's witnesses").await;
+                false
+            }
+            outcome = watch_commits(&term, &lineage_guard, may_give_way) => {
+                outcome?;
+                self.give_way(&term, "takes too long to send its changes to the store").await;
                 false
             }
             outcome = collect_and_follow => outcome.map(|()| true)?,
@@ -170,8 +176,8 @@ impl Leadership {
         Ok(())
     }
 
-    async fn give_way(&self, term: &Term) {
-        tracing::warn!("giving way to a standby, because this leader cannot reach the volume's witnesses");
+    async fn give_way(&self, term: &Term, fault: &str) {
+        tracing::warn!("giving way to a standby, because this leader {fault}");
         *self.gave_way_at.lock() = Some(Instant::now());
         term.end();
         self.term.send_replace(None);

@@ -24,6 +24,7 @@ mod relay;
 pub mod restore;
 mod rollbacks;
 mod room_claims;
+mod stalled_commits;
 mod term;
 mod tree;
 mod volume;

@@ -46,6 +46,7 @@ pub struct Term {
     changed: Condvar,
     ended: AtomicBool,
     durable_revision: AtomicU64,
+    batch_sent_at: Mutex<Option<Moment>>,
     pub witnesses: Witnesses,
     pub absences: Arc<Absences>,
     /// The manager's latest list of drives, until the [`Recorder`] takes it.
@@ -116,6 +117,7 @@ impl Term {
             changed: Condvar::new(),
             ended: AtomicBool::new(false),
             durable_revision,
+            batch_sent_at: Mutex::default(),
             witnesses,
             absences,
             new_fleet: Mutex::default(),
@@ -134,6 +136,11 @@ impl Term {
 
     pub fn durable_revision(&self) -> u64 {
         self.durable_revision.load(Ordering::Relaxed)
+    }
+
+    /// When the batch was sent for which the commits are waiting, if they are waiting for the store.
+    pub fn batch_sent_at(&self) -> Option<Moment> {
+        *self.batch_sent_at.lock()
     }
 
     pub fn position(&self) -> LogPosition {
@@ -331,9 +338,11 @@ impl Term {
             };
             self.leader.use_format_level(self.chunks.format_level());
             let _timer = commits.time();
-            batches
-                .into_iter()
-                .try_for_each(|batch| self.leader.commit_blocking(batch, runtime().handle()))?;
+            for batch in batches {
+                *self.batch_sent_at.lock() = Some(Moment::now());
+                self.leader.commit_blocking(batch, runtime().handle())?;
+            }
+            *self.batch_sent_at.lock() = None;
             self.durable_revision.store(revision, Ordering::Relaxed);
             drives.record(need)?;
             self.with_volume(Volume::committed);
