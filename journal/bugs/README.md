@@ -22,15 +22,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
-| [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
-| [A volume that is down blocks the directory that it is grafted in](down-volume-blocks-its-parent-directory.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
 | [One logged write to a damaged page closes the whole of a last copy](logged-write-prevents-a-salvage.md) | hang or crash |
 | [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
-| [`mmap` on a mount deadlocks with the same process's Python client](mmap-deadlocks-with-the-package.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
-| [A meta leader with a narrow link to etcd keeps its term, and changes stall](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
@@ -87,12 +83,14 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
 | [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
+| [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
 | [On Linux 6.12, `execve` and its asynchronous read waited for each other](execve-and-its-read-waited-for-each-other.md) | hang |
 | [A mount that is killed while it raises a size hangs its callers](killed-mount-keeps-its-connection.md) | hang |
 | [A load inside a file gives `SIGBUS` while hosts punch and truncate its end](load-inside-a-file-gives-sigbus.md) | hang or crash |
 | [Processes that wait for each other's `fcntl` locks never get `EDEADLK`](lock-deadlocks-go-undetected.md) | hang |
 | [The manager fell behind its requests when a rack died](manager-fell-behind-when-a-rack-died.md) | hang or crash |
+| [`mmap` on a mount deadlocks with the same process's Python client](mmap-deadlocks-with-the-package.md) | hang or crash |
 | [A read never returned while its file was often touched or reopened](read-starved-by-recalls.md) | hang or crash |
 | [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
@@ -445,6 +443,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One witness with a damaged record stops a volume](damaged-witness-stops-a-volume.md) | hang or crash |
 | [A host that died in a large append blocked another host's writes without limit](dead-appender-blocked-writes.md) | hang or crash |
 | [A dead serving process kept the metrics port](dead-process-keeps-the-metrics-port.md) | hang or crash |
+| [A volume that was down blocked the directory that it is grafted in](down-volume-blocks-its-parent-directory.md) | hang or crash |
 | [After `catena restore table`, a drive with a leftover copy could not be drained](drain-never-ends-after-a-table-restore.md) | hang or crash |
 | [`drain --wait` never returns for a server with a failed drive](drain-waits-for-a-failed-drive.md) | hang or crash |
 | [A drive on a full file system did not reopen](drive-on-a-full-file-system-did-not-reopen.md) | hang or crash |
@@ -479,6 +478,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Chains wait for a damaged drive that has moved to another server](moved-damaged-drive-is-not-recognised.md) | hang or crash |
 | [Moving a drive, as documented, locks out the server that gets it](moved-drive-locks-out-its-new-server.md) | hang or crash |
 | [One `msync` blocked other files' page faults and lock releases](msync-blocks-other-files.md) | hang or crash |
+| [A meta leader with a narrow link to etcd kept its term, and changes stalled](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
 | [Mappings and backups failed in a cluster that was half upgraded](new-requests-failed-in-a-half-upgraded-cluster.md) | hang or crash |
 | [A page read and a lowering of the size waited for each other](page-read-and-lowering-waited-for-each-other.md) | hang or crash |
 | [Another host's page reads starved a write that extended the file](page-reads-starved-a-growing-write.md) | hang or crash |
@@ -516,6 +516,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A slow link from a leader to etcd left no leader](slow-link-to-etcd-left-no-leader.md) | hang or crash |
 | [A slow read of a shared file never returned](slow-read-of-shared-file-never-returned.md) | hang or crash |
 | [One stalled range lease blocked all of a host's recalls](stalled-range-used-up-recall-threads.md) | hang or crash |
+| [A stalled snapshot held up the snapshots of all other trees](stalled-snapshot-held-up-other-trees.md) | hang or crash |
 | [While 512 of a host's calls waited, its `stat` of other files hung](stat-hangs-behind-a-hosts-waiting-calls.md) | hang or crash |
 | [Stopping a detached mount unmounted the next one on its directory](stopping-a-detached-mount-unmounts-the-next.md) | hang or crash |
 | [A store and a `pwrite` on one healthy host made the file give `EIO`](store-beside-a-pwrite-gives-eio.md) | hang or crash |

@@ -72,6 +72,7 @@ impl LocalClient {
     pub fn new(client: Client) -> Self {
         static WATCHING: Once = Once::new();
         WATCHING.call_once(watch_for_the_end);
+        client.keep_threads_for_recalls();
         let connection = Arc::new(Connection { client, is_closed: Mutex::new(false) });
         CONNECTED.lock().push(connection.clone());
         // Nothing would save the writes of a client that connects after the others have begun to close.

@@ -100,7 +100,9 @@ def test_a_lookup_in_a_volume_that_is_down_does_not_hold_up_the_directory_above_
 
 
 @pytest.mark.parametrize("was_used", [False, True], ids=["new", "used"])
-def test_calls_that_lock_the_parent_of_a_graft_are_answered_while_its_volume_is_down(lab: Lab, was_used: bool) -> None:
+def test_calls_that_lock_the_parent_of_a_graft_are_answered_while_its_volume_is_down(
+    lab: Lab, was_used: bool
+) -> None:
     lab.up("--volumes=2")
     here, there = lab.paths("volume-1")
     fcntl.flock(os.open(lab.path(0, "lock"), os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
@@ -115,7 +117,9 @@ def test_calls_that_lock_the_parent_of_a_graft_are_answered_while_its_volume_is_
 
 
 @pytest.mark.parametrize("first", [OWNER, STRANGER], ids=["owner first", "stranger first"])
-def test_callers_who_find_a_graft_while_its_volume_is_down_get_the_rights_that_it_gives(lab: Lab, first: int) -> None:
+def test_callers_who_find_a_graft_while_its_volume_is_down_get_the_rights_that_it_gives(
+    lab: Lab, first: int
+) -> None:
     def start(user: int, *words: str) -> Command:
         command = lab.spawn(*words, lab.path(0, "volume-1"), user=user)
         expect(not command.has_ended(1), f"{words} does not wait, and says {command.output()!r}")

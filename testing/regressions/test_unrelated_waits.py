@@ -58,7 +58,9 @@ def test_other_calls_that_change_nothing_go_on_while_a_change_waits_for_the_witn
     for name, call in calls.items():
         expect((outcome := attempt(call, seconds=15)) is True, f"{name} gives {outcome!r}")
     listing = in_thread(os.listdir, "../runs")
-    expect(not listing.has_ended(1) or listing.result() == [], "a listing shows a change that may yet be lost")
+    expect(
+        not listing.has_ended(1) or listing.result() == [], "a listing shows a change that may yet be lost"
+    )
 
 
 def test_a_snapshot_does_not_wait_for_that_of_another_tree(lab: Lab) -> None:

@@ -30,6 +30,7 @@ pub(crate) const TASK_THREADS: usize = 32;
 /// More than a mount has calls.
 const SYNC_THREADS: usize = 8192;
 pub(crate) const RECALL_THREADS: usize = 256;
+const KEPT_RECALL_THREADS: usize = 2;
 /// A client's settings. A mount takes them from its command line.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "client")]
@@ -254,6 +255,12 @@ impl Client {
     /// The volumes that this client's credentials let it read and write. The servers enforce the scope.
     pub fn scope(&self) -> Scope {
         self.core.endpoint.credentials.claims().scope
+    }
+
+    /// For a client inside an application. While that is in `mmap` or `munmap`, no thread can start. And on a mount those calls
+    /// wait for write-backs, which may need this client to answer a recall.
+    pub fn keep_threads_for_recalls(&self) {
+        self.core.recalls.keep_threads(KEPT_RECALL_THREADS);
     }
 
     /// Totals of this client's traffic to and from the storage servers.

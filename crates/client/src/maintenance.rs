@@ -44,6 +44,7 @@ impl Core {
             self.data.expire_unread(now);
             self.give_back(self.inodes.evict());
         }
+        self.recalls.keep_threads(0);
     }
 
     /// Acts once on each session lease that is about to run out by this host's clock.

@@ -32,6 +32,8 @@ struct State {
     queue: VecDeque<Job>,
     threads: usize,
     max_threads: usize,
+    /// This many stay even when they are idle.
+    min_threads: usize,
     /// When each running job began, earliest first.
     began: Vec<Instant>,
     /// A thread could not be started, and a task will try again.
@@ -68,6 +70,14 @@ impl ThreadPool {
         let mut state = self.state.lock();
         state.max_threads = max_threads;
         self.add_missing_threads(&mut state);
+    }
+
+    /// Starts threads until there are `count`, and keeps that many, so that a job usually finds one that is idle. They keep the
+    /// pool alive until this is called with zero.
+    pub fn keep_threads(self: &Arc<Self>, count: usize) {
+        let mut state = self.state.lock();
+        state.min_threads = count;
+        (state.threads..count).for_each(|_| self.add_thread(&mut state));
     }
 
     fn add_missing_threads(self: &Arc<Self>, state: &mut State) {
@@ -139,7 +149,9 @@ impl ThreadPool {
                 let position = state.began.partition_point(|&earlier| earlier < began);
                 state.began.remove(position);
             } else if state.threads > state.max_threads
-                || self.work.wait_for(&mut state, IDLE_TIMEOUT).timed_out() && state.queue.is_empty()
+                || self.work.wait_for(&mut state, IDLE_TIMEOUT).timed_out()
+                    && state.queue.is_empty()
+                    && state.threads > state.min_threads
             {
                 state.threads -= 1;
                 return;
