@@ -191,8 +191,8 @@ impl Core {
     /// they cannot be read, all of the piece is overwritten.
     fn without_trailing_zeros(&self, chunk: StoredChunk, piece: Piece) -> Piece {
         let mut bytes = vec![0; piece.length as usize];
-        match self.io.fetch(&[(piece, Some(chunk))], &mut bytes) {
-            Ok(()) => Piece {
+        match self.io.fetch_as_writer(piece, Some(chunk), &mut bytes) {
+            Ok(_) => Piece {
                 length: bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last as u32 + 1),
                 ..piece
             },
