@@ -14,7 +14,7 @@ The manager now takes what nobody can account for off the free space itself, and
 | Withhold the most that can have been promised | Chosen. That is a third of the free space, so only a cluster that is filling up notices. |
 
 Only the last was built. Meta already stores which owners have unsynced writes, and those commit within five seconds, so the withholding ends with no new message from clients.
-If an owner never commits, writes that need the room give `ENOSPC` after a minute.
+Only a write that will then fit [waits for over 10 s](bugs/refusal-waited-for-withheld-room.md). If an owner never commits, writes that need the room give `ENOSPC` after a minute.
 
 ## Checks
 

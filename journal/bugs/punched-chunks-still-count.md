@@ -12,10 +12,13 @@
 No earlier commit may, or the owner could create one again under the identifier that is being deleted.
 The owner gives the file up in the background after such a punch, because that drops the file's pages, which the kernel has locked during the call.
 
-An empty chunk still counts if no single punch covered it, if the host dies before it has given the file up, or if the layout has 16,384 runs. Punching the whole chunk again gives it back, except in the last case.
+A punch that takes a chunk's end also reads the part before it. If that is all zeros, the chunk is empty too. So a log may be trimmed from its front in any pieces, from any host.
 
-**Cost.** Each punch of a whole chunk ends a write epoch, and drops the file's cached pages. The quota comes back a moment after the call returns.
+**Still open.** An empty chunk still counts if its end was punched before the rest, if the host dies before it has given the file up, or if the layout has 16,384 runs. Punching the whole chunk again gives it back, except in the last case.
+
+**Cost.** A punch that begins inside a chunk and reaches its end reads up to 4 MiB. Zeros that a program wrote before it in that chunk become a hole too.
+Each punch of a whole chunk ends a write epoch, and drops the file's cached pages. The quota comes back a moment after the call returns.
 The chunks are deleted, as by a truncate. So [a restore](../../docs/operations.md#back-up-and-restore) of an earlier backup lists the file as damaged, and that range gives `EIO`, even if it has been written again.
 
-**Test.** `test_punches_of_half_a_chunk_each_give_back_the_quota_of_whole_chunks` is expected to fail.
-For the fix: `test_a_punch_gives_back_the_quota_of_whole_chunks` and `test_chunks_that_are_written_again_after_a_punch_keep_their_bytes` in `testing/regressions/test_posix_gaps.py`, and `emptied_chunks_are_unbound_only_when_the_ownership_ends` in `crates/meta/src/volume/tests/writing.rs`.
+**Test.** `test_punches_of_half_a_chunk_each_give_back_the_quota_of_whole_chunks` is expected to fail when it punches backwards.
+For the fix: its other case, `test_a_punch_gives_back_the_quota_of_whole_chunks` and `test_chunks_that_are_written_again_after_a_punch_keep_their_bytes` in `testing/regressions/test_posix_gaps.py`, and `emptied_chunks_are_unbound_only_when_the_ownership_ends` in `crates/meta/src/volume/tests/writing.rs`.

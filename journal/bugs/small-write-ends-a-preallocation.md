@@ -1,6 +1,6 @@
 # One small write ends a chunk's preallocation
 
-**Status:** open. **Kind:** broken promise. **Area:** writes, locks and syncs.
+**Status:** partly fixed. **Kind:** broken promise. **Area:** writes, locks and syncs.
 
 **How it showed.** 512 MiB were preallocated, and 4 KiB were written in each chunk. Another file filled the cluster. Writing the rest of the range gave `ENOSPC` at 31 MiB.
 
@@ -8,6 +8,16 @@
 
 **Cause.** A bound chunk counts as wholly written (`meta/src/volume/preallocations.rs`), while the drives count only its bytes.
 
-**Fix.** None has been built. Keep a chunk's room until it has been written to its end.
+**Fix.** The first write to a preallocated hole [is padded with zeros](../padded-chunks.md) to the whole chunk, or to the file's size. So the drives hold what meta counts, and later writes are overwrites.
+In a shared file such a write takes a range lease, however small it is, and meta binds no empty chunks ahead of it.
 
-**Test.** `test_a_preallocated_chunk_keeps_its_room_after_a_small_write` in `testing/regressions/test_room.py` is expected to fail.
+**Cost.** Up to 4 MiB is written for the first write to each preallocated chunk. A program that fills a preallocated file in synced pieces writes it twice.
+That write is now buffered in a shared file too, where it used to be durable at once.
+
+**Still open.** These chunks are not padded, and keep room only for the bytes that they hold:
+
+- One that a synchronous write creates in a shared file. A range lease would make the loss of that host an error for others, and zeros from meta could arrive after a client's bytes.
+- One that existed before the `fallocate`, or that a host creates which was already sharing the file then.
+- The part beyond the file's size, with `FALLOC_FL_KEEP_SIZE`, once a later write has skipped it.
+
+**Test.** `test_a_preallocated_chunk_keeps_its_room_after_a_small_write` and `test_small_writes_of_two_hosts_keep_a_preallocation_and_each_others_bytes` in `testing/regressions/test_room.py`. The second is expected to fail with `O_SYNC`.

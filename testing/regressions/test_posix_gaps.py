@@ -187,15 +187,16 @@ def test_a_punch_gives_back_the_quota_of_whole_chunks(lab):
     expect(outcome == 0, f"beside 4 MiB of data, reserving 32 of 40 MiB gives {outcome!r}")
 
 
-@known_issue("punched-chunks-still-count")
-def test_punches_of_half_a_chunk_each_give_back_the_quota_of_whole_chunks(lab):
+@pytest.mark.parametrize("direction", [1, pytest.param(-1, marks=known_issue("punched-chunks-still-count"))])
+def test_punches_of_half_a_chunk_each_give_back_the_quota_of_whole_chunks(lab, direction):
     lab.up(mounts=1)
     lab.admin("quota", "--bytes", "40M")
-    write_file(lab.path(0, "log"), bytes(32 * MIB))
+    write_file(lab.path(0, "log"), b"r" * 32 * MIB)
     descriptor = os.open(lab.path(0, "log"), os.O_WRONLY)
-    for offset in range(0, 28 * MIB, 2 * MIB):
+    for offset in range(0, 30 * MIB, 2 * MIB)[::direction]:
         checked(libc.fallocate(descriptor, PUNCH_HOLE | KEEP_SIZE, offset, 2 * MIB))
     os.close(descriptor)
+    assert read_file(lab.path(0, "log")) == bytes(30 * MIB) + b"r" * 2 * MIB
     outcome = allocate(os.open(lab.path(0, "next"), os.O_WRONLY | os.O_CREAT), 0, 32)
     expect(outcome == 0, f"beside 4 MiB of data, reserving 32 of 40 MiB gives {outcome!r}")
 

@@ -123,7 +123,6 @@ def test_two_volumes_cannot_preallocate_more_than_the_cluster_has(lab: Lab) -> N
             os.ftruncate(file, 0)
 
 
-@known_issue("small-write-ends-a-preallocation")
 def test_a_preallocated_chunk_keeps_its_room_after_a_small_write(lab: Lab) -> None:
     up(lab)
     os.posix_fallocate(file := create(lab.path(0, "reserved")), 0, 512 * MIB)
@@ -133,6 +132,37 @@ def test_a_preallocated_chunk_keeps_its_room_after_a_small_write(lab: Lab) -> No
     fill(other := create(lab.path(1, "other")))
     os.close(other)
     expect_room(file, 512)
+
+
+@pytest.mark.parametrize(
+    "flags", [0, pytest.param(os.O_SYNC, marks=known_issue("small-write-ends-a-preallocation"))]
+)
+def test_small_writes_of_two_hosts_keep_a_preallocation_and_each_others_bytes(lab: Lab, flags: int) -> None:
+    up(lab)
+    files, expected = [create(path, flags) for path in lab.paths("reserved")], bytearray(128 * MIB)
+    os.posix_fallocate(files[0], 0, len(expected))
+    for start, host in itertools.product(range(0, len(expected), CHUNK), range(2)):
+        os.pwrite(files[host], b"h", offset := start + PAGE * (host + 1))
+        expected[offset] = ord("h")
+    for file in files:
+        os.fsync(file)
+    expect(lab.path(0, "reserved").read_bytes() == expected, "the file has other bytes")
+    fill(other := create(lab.path(1, "other")))
+    os.close(other)
+    expect_room(files[0], 128)
+
+
+def test_a_write_waits_for_the_space_of_a_shared_file_that_was_just_deleted(lab: Lab) -> None:
+    lab.up()
+    lab.admin("quota", "--bytes", "24M")
+    write_file(lab.path(0, "old"), bytes(16 * MIB))
+    files = [create(path) for path in lab.paths("old")]
+    for file in files * 3:
+        os.pwrite(file, b"shared", 0)
+    for file in files:
+        os.close(file)
+    lab.path(0, "old").unlink()
+    expect_room(create(lab.path(0, "new")), 16)
 
 
 def test_a_preallocation_outlives_a_restart_of_the_manager_while_its_volume_is_down(lab: Lab) -> None:
@@ -177,7 +207,6 @@ def test_the_room_of_a_dead_hosts_slices_comes_back(lab: Lab) -> None:
     expect_room(create(lab.path(2, "other")), 800, seconds=45)
 
 
-@known_issue("dead-host-keeps-a-closed-files-space")
 def test_the_space_of_a_deleted_file_comes_back_although_its_writer_has_died(lab: Lab) -> None:
     lab.up()
     lab.admin("quota", "--bytes", "24M")

@@ -37,9 +37,13 @@ pub struct Room {
     pub available_bytes: u64,
     /// How long ago the drives were measured, at most.
     pub age_ms: u32,
-    /// Free space that is not available yet, because a leader that has failed or is silent may have promised it.
+    /// What `available_bytes` leaves out for now, because a leader that has failed or is silent may have promised it.
     #[serde(default)]
     pub withheld_bytes: u64,
     /// The claim's preallocated and wished bytes that no other volume can now take. 0.2.0 sends none.
     pub preallocated_bytes: Option<u64>,
+    /// What `available_bytes` leaves out for other volumes' promises. Much of that comes back within seconds, because bytes
+    /// that have just been stored count twice.
+    #[serde(default)]
+    pub promised_elsewhere_bytes: u64,
 }

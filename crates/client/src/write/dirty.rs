@@ -20,6 +20,8 @@ pub(crate) struct Dirty {
     window: Buffer,
     /// Sorted, and neither overlapping nor touching. Never empty.
     runs: Vec<Range<u32>>,
+    /// It began as [`Dirty::zeros`].
+    is_padded: bool,
     credit: Credit,
 }
 
@@ -31,6 +33,19 @@ impl Dirty {
         let mut dirty = Self::covering(span(offset, bytes.len()), min_bytes, credit);
         dirty.store(offset, bytes);
         dirty
+    }
+
+    /// Zeros for the first `length` bytes of a hole. Writes within them take no more credit.
+    pub fn zeros(length: u32, credit: &mut Credit) -> Self {
+        let mut dirty = Self::covering(0..length, MIN_WINDOW_BYTES, credit);
+        dirty.window[..length as usize].fill(0);
+        dirty.runs.push(0..length);
+        Self { is_padded: true, ..dirty }
+    }
+
+    /// Whether a sequential writer whose last write ended at `end` has finished with the chunk.
+    pub fn is_finished(&self, end: u32) -> bool {
+        matches!(self.runs(), [run] if run.end == CHUNK_BYTES) && (!self.is_padded || end == CHUNK_BYTES)
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -46,6 +61,7 @@ impl Dirty {
             start: range.start / size * size,
             window: Buffer::new(size as usize),
             runs: Vec::new(),
+            is_padded: false,
             credit: credit.split_off(size as usize),
         }
     }

@@ -57,6 +57,12 @@ impl Client {
                 self.core.deallocate(&file.inode, &range)?;
             } else {
                 self.core.preallocate(&file.inode, &range)?;
+                // Holes inside the file are padded only once this client has fetched the new attributes. A plain `fallocate`
+                // does that when it sets the size.
+                let is_inside = range.start < file.inode.state.lock().attributes.size;
+                if !action.is_empty() || (mode == KEEP_SIZE && is_inside) {
+                    self.core.status(&file.inode).map_err(Error::after_partial_change)?;
+                }
             }
             let min_size = if mode.contains(KEEP_SIZE) { 0 } else { range.end };
             if !action.is_empty() {
@@ -250,11 +256,28 @@ impl Core {
             record_punch(state);
             outcome.inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
         })?;
-        if let Some(owner) = state.owner_at(epoch).filter(|_| is_punch) {
+        if is_punch {
+            let first = range.start.div_ceil(CHUNK) - u64::from(self.has_finished_chunk(state, &range));
             let end = if range.end == size { size.div_ceil(CHUNK) } else { range.end / CHUNK };
-            owner.emptied.overlay(&layout.slice(range.start.div_ceil(CHUNK)..end));
+            if let Some(owner) = state.owner_at(epoch) {
+                owner.emptied.overlay(&layout.slice(first..end));
+            }
         }
         Ok(())
+    }
+
+    /// Whether a punch that begins inside a chunk has taken the rest of it, and only zeros lie before. That is how a log
+    /// is trimmed from its front, in pieces that may be days apart, or come from different hosts.
+    fn has_finished_chunk(&self, state: &mut Guard<'_>, punched: &Range<u64>) -> bool {
+        let before =
+            Piece { index: punched.start / CHUNK, offset: 0, length: (punched.start % CHUNK) as u32 };
+        let may_be_empty = before.length > 0
+            && punched.end / CHUNK > before.index
+            && state.frozen.check_not_lost(&(before.start()..punched.start)).is_ok();
+        let chunk = state.locate(before.index).filter(|_| may_be_empty);
+        chunk.is_some_and(|chunk| {
+            Guard::unlocked(state, || self.without_trailing_zeros(chunk, before).length == 0)
+        })
     }
 }
 

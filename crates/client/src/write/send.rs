@@ -19,7 +19,7 @@ use crate::budget::Credit;
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
 use crate::inode::{Inode, State};
-use crate::piece::{Piece, indexes};
+use crate::piece::{CHUNK, Piece, indexes};
 use crate::{Error, Result};
 
 /// A chunk's patches are sent one after another. With more runs than this, it is quicker to read the bytes between them
@@ -36,6 +36,23 @@ impl State {
         let (outbox, layout) = (&mut owner.outbox, &mut self.layout);
         Some(WriteBehind { epoch: owner.epoch, outbox, sends: &owner.sends, layout })
     }
+
+    /// Whether new chunks come out of space that `fallocate` has set aside.
+    pub(super) fn is_preallocated(&self) -> bool {
+        self.attributes.preallocated_size >= self.attributes.allocated_bytes.max(1)
+    }
+
+    /// How many zeros must lie under the piece, if it is the first write to a preallocated hole. A new chunk uses up the
+    /// preallocation for all of its length, so it must take that much of the drives, or other files would get the rest.
+    fn padded_length(&mut self, piece: Piece) -> Option<u32> {
+        let within_size = self.attributes.size.saturating_sub(piece.index * CHUNK).min(CHUNK) as u32;
+        if !self.is_preallocated() || piece.length == within_size || piece.in_chunk().end > within_size {
+            return None;
+        }
+        let WriteBehind { outbox, layout, .. } = self.write_behind()?;
+        let has_writes = outbox.buffers.get(&piece.index).is_some_and(|buffer| buffer.has_writes());
+        (!has_writes && layout.place(piece.index).is_none()).then_some(within_size)
+    }
 }
 
 impl Core {
@@ -48,6 +65,7 @@ impl Core {
         is_streaming: bool,
         credit: &mut Credit,
     ) {
+        let zeros = state.padded_length(piece).map(|length| Dirty::zeros(length, credit));
         let buffer = state
             .write_behind()
             .expect("the caller may buffer")
@@ -55,15 +73,14 @@ impl Core {
             .buffers
             .entry(piece.index)
             .or_default();
-        let dirty = match buffer.dirty.take() {
+        let dirty = match buffer.dirty.take().or(zeros) {
             Some(mut dirty) => {
                 dirty.write(piece.offset, bytes, credit);
                 dirty
             }
             None => Dirty::new(piece.offset, bytes, is_streaming, credit),
         };
-        // A sequential writer has finished with a chunk once it reaches the end.
-        buffer.is_due |= matches!(dirty.runs(), [run] if run.end == CHUNK_BYTES);
+        buffer.is_due |= dirty.is_finished(piece.in_chunk().end);
         buffer.dirty = Some(dirty);
         self.advance(inode, state, piece.index);
     }

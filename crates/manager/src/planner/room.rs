@@ -94,8 +94,8 @@ impl Planner {
         self.claims.latest.remove(&claim.volume);
         let others = &self.claims;
         let promised_by_others = others.sum_if_silent(false, now, |it| it.promised_bytes);
-        let taken = [withheld_bytes, margin, others.sum(|it| it.preallocated_bytes)];
-        let left = taken.into_iter().fold(free, u64::saturating_sub);
+        let unallocated = free.saturating_sub(margin).saturating_sub(others.sum(|it| it.preallocated_bytes));
+        let left = unallocated.saturating_sub(withheld_bytes);
         let available_bytes = left.saturating_sub(promised_by_others);
         if claim.wished_bytes <= available_bytes.saturating_sub(claim.preallocated_bytes) {
             claim.preallocated_bytes += claim.wished_bytes;
@@ -116,7 +116,8 @@ impl Planner {
             margin_bytes: free.min(margin) / 2,
             available_bytes,
             age_ms: age.as_millis() as u32,
-            withheld_bytes,
+            withheld_bytes: unallocated.saturating_sub(promised_by_others) - available_bytes,
+            promised_elsewhere_bytes: left - available_bytes,
             preallocated_bytes: Some(match self.upgrade.level.allows(Feature::StoredClaims) {
                 true => claim.preallocated_bytes.min(self.claims.stored_bytes(claim.volume)),
                 false => claim.preallocated_bytes,

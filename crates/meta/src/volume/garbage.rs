@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, ClientId, Era, Feature, InodeId, Layout, Moment, Place};
+use catena_wire::meta::{Notice, Serial};
 
 use super::Volume;
 use crate::tree::{Change, Displaced, Garbage, Taint, Tree};
@@ -290,6 +291,22 @@ impl Volume {
         self.queue_if_unused(inode);
     }
 
+    /// For a session that is about to expire. It has not said whether it has open the files that were unlinked during its
+    /// silence, so they are kept on the same terms as those that are unlinked later.
+    pub(super) fn keep_unheard_orphans(&mut self, client: ClientId) {
+        let Some(session) = self.sessions.get(&client) else { return };
+        for (_, notice) in &session.notices {
+            if let Notice::Recall(recall) = notice
+                && recall.unlinked
+                && recall.serial > session.reminded
+                && session.held.contains(&recall.inode)
+                && self.tree.orphans.contains(&recall.inode)
+            {
+                self.cleanup.kept_for_expired.insert(recall.inode);
+            }
+        }
+    }
+
     /// For a call that lacks room. Most of a dead host's holds are on files that it had closed, and those must not keep live hosts from
     /// writing for an hour. If the host does return with such a file open, it gets `EIO`.
     pub(super) fn free_files_kept_for_expired_sessions(&mut self) {
@@ -329,6 +346,7 @@ impl Volume {
         };
         for (inode, client) in Vec::from_iter(self.tree.orphans.iter().flat_map(holds).filter(is_listening)) {
             self.tell_unlinked(inode, client);
+            self.session(client).reminded = Serial(self.serial);
         }
     }
 

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use catena_types::{CHUNK_BYTES, ClientId, Epoch, Feature, InodeId, Moment};
 use catena_wire::meta::{
-    Error, LeaseMode, MAX_RESERVE_BYTES, Quota, QuotaLimit, RoomRequest, UNLIMITED, Usage,
+    Error, LeaseMode, MAX_RESERVE_BYTES, Quota, QuotaLimit, RoomRequest, SHARED_IDLE, UNLIMITED, Usage,
 };
 
 use super::garbage::ORPHAN_GRACE;
@@ -31,8 +31,9 @@ const CHUNK: u64 = CHUNK_BYTES as u64;
 const HEADROOM_BYTES: std::ops::RangeInclusive<u64> = 256 << 10..=64 << 20;
 /// Headroom is at most the free quota divided by this, so that idle owners cannot tie up all that is left.
 const HEADROOM_DIVISOR: u64 = 32;
-/// How long after an unlink the file's space may take to be freed.
-const UNLINK_FREES_WITHIN: Duration = ORPHAN_GRACE.saturating_add(Duration::from_millis(500));
+/// How long after an unlink the file's space may take to be freed. Hosts hold a shared file until it has been idle for a while.
+const UNLINK_FREES_WITHIN: Duration =
+    SHARED_IDLE.saturating_add(ORPHAN_GRACE).saturating_add(Duration::from_secs(1));
 /// A store that is full only of old revisions has been compacted within this time.
 const STORE_COMPACTS_WITHIN: Duration = Duration::from_secs(30);
 /// How long the writes that began before a quota was set may take to be committed.
@@ -124,6 +125,11 @@ impl QuotaLedger {
 
     pub fn preallocated_bytes(&self) -> u64 {
         self.preallocated_bytes
+    }
+
+    /// The part of the file's preallocation that no writer has been granted yet.
+    pub fn unleased_preallocation(&self, inode: InodeId) -> u64 {
+        self.granted_to(inode) - self.leased_to(inode)
     }
 
     pub fn granted_to(&self, inode: InodeId) -> u64 {
@@ -261,7 +267,7 @@ impl Volume {
         let holes = needed.end - needed.start - file.layout.slice(needed).chunk_count();
         let growth =
             file.allocated_bytes_with(holes, file.record.size.max(written.end)) - file.allocated_bytes();
-        let preallocated = self.quota_ledger.granted_to(inode) - self.quota_ledger.leased_to(inode);
+        let preallocated = self.quota_ledger.unleased_preallocation(inode);
         if growth <= free.saturating_add(preallocated) { Ok(()) } else { Err(self.refusal_of_bytes()) }
     }
 

@@ -76,6 +76,8 @@ pub struct RoomLedger {
     spent_bytes: u128,
     last_promise: Moment,
     last_without_withholding: Moment,
+    /// How many calls waited for the last tick.
+    waiting_calls: u64,
     /// When chunks were last discarded or deleted, and how many were then left to delete.
     last_deletion: (Moment, u64),
     last_range_recall: Moment,
@@ -208,6 +210,7 @@ impl Volume {
 
     pub(super) fn tick_room(&mut self) {
         let (ledger, now) = (&mut self.room, self.now.moment);
+        ledger.waiting_calls = self.waiters.on(self.settings.volume.inode(0)).map_or(0, |it| it.len() as u64);
         if ledger.newly_spent_bytes > 0 {
             ledger.spent.push_back((now, std::mem::take(&mut ledger.newly_spent_bytes)));
             ledger.last_promise = now;
@@ -263,11 +266,18 @@ impl Volume {
             && now - ledger.last_promise < MAX_STANDSTILL;
         let may_be_coming = bytes <= limit.max(self.unallocated_bytes(room))
             && now - ledger.last_promise < MAX_WAIT
+            || self.would_fit_with(
+                room,
+                bytes,
+                room.promised_elsewhere_bytes.saturating_add(room.withheld_bytes),
+            )
             || self.are_deletions_freeing_room(asked);
         let is_fresh = matches!(ledger.supply, Supply::Known(_, at) if now - at < MAX_FIGURE_AGE);
+        // Only a write that is going to fit waits beyond the limit, so there must be enough for all that wait.
+        let rivals = if now - asked < MAX_WAIT { 1 } else { ledger.waiting_calls.max(1) };
         let waits = !is_fresh
             || is_queueing
-            || self.may_be_withheld(room, bytes)
+            || self.may_be_withheld(room, bytes.saturating_mul(rivals))
             || may_be_coming && now - asked < MAX_WAIT;
         Err(if waits { self.wait_for_time() } else { Error::NoSpace.into() })
     }
@@ -275,9 +285,14 @@ impl Volume {
     /// Whether these bytes may fit once the manager has stopped withholding room. That ends by itself, unless an owner never
     /// commits.
     fn may_be_withheld(&self, room: Room, bytes: u64) -> bool {
-        room.withheld_bytes > 0
-            && bytes <= self.unallocated_bytes(room).saturating_add(room.withheld_bytes)
+        self.would_fit_with(room, bytes, room.withheld_bytes)
             && self.now.moment - self.room.last_without_withholding < MAX_STANDSTILL
+    }
+
+    /// Whether it is worth waiting for `returned_bytes` to become available.
+    fn would_fit_with(&self, room: Room, bytes: u64, returned_bytes: u64) -> bool {
+        let needed = bytes.saturating_add(self.quota_ledger.preallocated_bytes());
+        returned_bytes > 0 && needed <= room.available_bytes.saturating_add(returned_bytes)
     }
 
     /// Refuses to create a file for writing once the margin is running out too. A small file's only write is often made by

@@ -86,6 +86,8 @@ pub struct Session {
     /// Notices that the client has not acknowledged, each with the group that must be durable before it is
     /// sent.
     pub(super) notices: VecDeque<(Gate, Notice)>,
+    /// The latest serial when the client was last reminded of unlinked files that it knew of already.
+    pub(super) reminded: Serial,
     pub held: BTreeSet<InodeId>,
     /// The calls in progress, by sequence number.
     pub tickets: BTreeMap<u64, Ticket>,
@@ -629,6 +631,7 @@ impl Volume {
 
     fn expire(&mut self, client: ClientId) {
         tracing::warn!(%client, "a client's session has expired; other clients may now take its leases and locks");
+        self.keep_unheard_orphans(client);
         let (floor, now) = (self.next_serial(), self.now.moment);
         let session = self.session(client);
         (session.floor, session.expired_at) = (floor, now);

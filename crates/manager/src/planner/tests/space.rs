@@ -108,6 +108,18 @@ fn a_wish_takes_room_from_other_volumes_only_if_it_fits_and_until_its_volume_is_
     assert!(available(&mut cluster, 3, 0) > all / 10 * 9);
 }
 
+#[test]
+fn no_write_is_told_to_wait_for_withheld_room_that_it_could_not_have() {
+    let mut cluster = Cluster::of(3);
+    let preallocated_bytes = cluster.planner.survey.free_bytes;
+    cluster
+        .planner
+        .claim_room(RoomClaim { volume: 1, preallocated_bytes, ..RoomClaim::default() }, cluster.now);
+    let claim = RoomClaim { has_unknown_promises: true, ..RoomClaim::default() };
+    let Response::Room(room) = cluster.planner.claim_room(claim, cluster.now) else { panic!("no room") };
+    assert_eq!((room.available_bytes, room.withheld_bytes), (0, 0));
+}
+
 /// Five servers have drives that are 90% full, and one stays down.
 #[test]
 fn repair_leaves_room_for_checkpoints() {

@@ -187,3 +187,35 @@ fn a_write_that_fits_is_not_refused_because_earlier_ones_are_slow() {
     rig.measure(404 * MIB);
     assert!(matches!(rig.wait(ticket, TICK), Some(Ok(_))));
 }
+
+/// How writes of 16 MiB have been answered after 11 s, while all that is free is withheld.
+fn answers_while_withheld(withheld_bytes: u64, writes: usize) -> Vec<Option<Response>> {
+    let mut rig = Rig::new();
+    let room = Room { margin_bytes: MARGIN / 2, withheld_bytes, ..Room::default() };
+    rig.volume.set_supply(Supply::Known(room, rig.now.moment));
+    let files = Vec::from_iter((0..writes).map(|number| rig.make_owned(A, &number.to_string())));
+    let tickets = Vec::from_iter(files.iter().map(|info| rig.send(A, request(info, 0, 0, 16 * MIB))));
+    for _ in 0..11 {
+        rig.pass(Duration::from_secs(1));
+        rig.volume.set_supply(Supply::Known(room, rig.now.moment));
+    }
+    tickets.into_iter().map(|ticket| rig.answer(ticket)).collect()
+}
+
+#[test]
+fn only_writes_that_will_fit_wait_over_ten_seconds_for_withheld_room() {
+    assert_eq!(answers_while_withheld(40 * MIB, 2), [None, None]);
+    assert!(answers_while_withheld(40 * MIB, 3).contains(&Some(Err(Error::NoSpace))));
+}
+
+#[test]
+fn a_write_waits_for_room_that_another_volume_may_give_back() {
+    let mut rig = Rig::new();
+    let room = Room { margin_bytes: MARGIN / 2, promised_elsewhere_bytes: 40 * MIB, ..Room::default() };
+    rig.volume.set_supply(Supply::Known(room, rig.now.moment));
+    let info = rig.make_owned(A, "file");
+    let ticket = rig.send(A, request(&info, 0, 0, MIB));
+    assert_eq!(rig.wait(ticket, Duration::from_secs(3)), None);
+    rig.measure(MARGIN + 40 * MIB);
+    assert!(matches!(rig.wait(ticket, TICK), Some(Ok(_))));
+}
