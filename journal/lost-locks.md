@@ -35,4 +35,15 @@ LMDB's commits make no unlock at all. Errors alone are not sufficient either, si
 At first only an exclusive lock could end that state. An SQLite database with `mmap_size` met the same conditions, and since SQLite begins with a shared lock, nobody could lock it again.
 Now a shared lock counts only if it covers a few bytes. And a wrong guess is harmless: once the locks have gone, only a descriptor that has looked for other users, and was refused, must begin with an exclusive lock.
 
-A counter in a mapping still lost one or two increments in each of two runs with 12 faults. An unlock of a lock that had already been lost looked at no stores, and so succeeded although they were dropped. It now takes the same steps as any other unlock. After a crash, an unlock also counts any lost write as a lost store.
+A counter in a mapping still lost one or two increments in each of two runs with 12 faults. An unlock of a lock that had already been lost looked at no stores, and so succeeded although they were dropped. It now takes the same steps as any other unlock.
+
+That left one lost increment in 36 faults. Fourteen busy counters, with each step timed, showed two more in two minutes of partitions, and none after deaths or crashes.
+In both, a host that had lost the lock stored the same number as the rightful holder. The merge accepted any page that equalled the file's bytes, before it asked whether the stores were overtaken. It now asks that first.
+The same load then still lost two. The late store had faulted, got the next holder's page, and so changed nothing in it. So every write-back that may be a former holder's now fails, whatever its bytes.
+
+One wrong guess had been that crashes were the cause, and so an unlock after a crash counted every lost write as a store. That failed the unlocks of programs that map nothing, and missed a file that had been unmapped and closed.
+Now only files with pages count, whether or not they are still open.
+
+LMDB asks for an exclusive lock to learn whether it is the first user. If that fails for any reason, it takes a shared lock and trusts the memory. So it used old memory if the last user left between the two calls, or was dead and had yet to expire.
+Meta therefore also refuses the locks if a file's only host loses its stores or its locks, and a blocking shared lock waits while all users are silent.
+Refusing them whenever any user's host fails would stop SQLite's survivors, whose memory is intact. A rule in the client cannot tell when another host has rebuilt the file.

@@ -56,7 +56,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
 | [A drive that returns after `catena trust` can be overwritten with a write that only it has](late-holder-is-compared-by-its-newest-version.md) | lost data |
 | [A file that a cut-off host had open was deleted under it](open-file-is-deleted-under-a-silent-host.md) | lost data |
-| [Stores that an unlock had published vanished with no error](published-stores-vanish.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
 | [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
@@ -214,6 +213,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A host's own write called off a raise of the remembered size](own-write-called-off-a-raise.md) | lost data |
 | [The Python package could publish part of a file](package-has-gaps-around-signals-and-transactions.md) | lost data |
 | [In a PID namespace, no sync reported the bytes that a mapping had lost](pid-namespace-hid-bytes-lost-from-a-mapping.md) | lost data |
+| [Stores that an unlock had published vanished with no error](published-stores-vanish.md) | lost data |
 | [Python: an append left a zip archive unreadable](python-append-spoiled-a-zip-archive.md) | lost data |
 | [Python: a move between volumes dropped owners, times and extended attributes](python-move-dropped-attributes.md) | lost data |
 | [Python: a move in a failed transaction deleted the only copy](python-move-in-a-failed-transaction-deleted-the-file.md) | lost data |

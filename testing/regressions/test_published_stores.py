@@ -5,6 +5,7 @@ import fcntl
 import os
 import signal
 import sqlite3
+import time
 from multiprocessing import Event
 
 import pytest
@@ -20,7 +21,7 @@ from harness import (
     read_file,
     write_file,
 )
-from test_lost_locks import is_eio, partition
+from test_lost_locks import is_eio, partition, take_and_release
 from test_mapped_stores import opened
 
 # As in SQLite's `-shm` file: every user shares the first of these bytes, and an update needs the second.
@@ -176,6 +177,64 @@ def test_an_unlock_reports_the_lost_stores_of_a_file_that_has_been_unmapped(lab:
         assert read_file(lab.path(1, "data")) == b"old"
     mapping.unmap()
     expect(is_eio(in_thread(fcntl.flock, guard, fcntl.LOCK_UN).outcome()), "the unlock succeeds")
+
+
+@pytest.mark.parametrize("is_lock_taken", [False, True])
+def test_an_unlock_reports_a_lost_store_that_another_host_has_repeated(lab: Lab, is_lock_taken: bool) -> None:
+    """Two increments of a counter give the same bytes if the second has not seen the first."""
+    lab.up()
+    write_file(lab.path(0, "counter"), b"0")
+    mapping, guard = Mapping(opened(lab.path(0, "counter")), 1), opened(lab.path(0, "lock"))
+    fcntl.flock(guard, fcntl.LOCK_EX)
+    mapping.load(0, 1)
+    read_file(lab.path(1, "counter"))  # The first host keeps its page, but is no longer the owner.
+    mapping.store(0, b"1")
+    with partition(lab):
+        if is_lock_taken:
+            take_and_release(lab.path(1, "lock"))
+        assert read_file(lab.path(1, "counter")) == b"0"
+        write_file(lab.path(1, "counter"), b"1", 0)
+    expect(is_eio(attempt(fcntl.flock, guard, fcntl.LOCK_UN)), "both increments are confirmed")
+
+
+def test_an_unlock_reports_a_former_holders_store_that_repeats_the_next_holders(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(0, "counter"), b"0")
+    mapping, guard = Mapping(opened(lab.path(0, "counter")), 1), opened(lab.path(0, "lock"))
+    fcntl.flock(guard, fcntl.LOCK_EX)
+    os.utime(lab.path(0, "counter"), (1, 1))  # An old file's pages are read without ownership.
+    assert mapping.load(0, 1) == b"0"
+    with partition(lab):
+        take_and_release(lab.path(1, "lock"))
+        write_file(lab.path(1, "counter"), b"1", 0)
+    mapping.store(0, b"1")
+    expect(is_eio(attempt(fcntl.flock, guard, fcntl.LOCK_UN)), "both increments are confirmed")
+
+
+def test_an_unlock_reports_the_stores_to_a_released_file_that_a_crash_has_lost(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(0, "data"), b"old")
+    mapping, guard = Mapping(data := opened(lab.path(0, "data")), 3), opened(lab.path(0, "lock"))
+    os.close(data)
+    fcntl.flock(guard, fcntl.LOCK_EX)
+    mapping.store(0, b"new")
+    lab.each("pause", *lab.servers())
+    mapping.unmap()
+    time.sleep(1)  # The kernel releases the file in the background, which then waits for the servers.
+    lab.crash("mount-0")
+    lab.each("resume", *lab.servers())
+    unlocked, found = attempt(fcntl.flock, guard, fcntl.LOCK_UN), read_file(lab.path(1, "data"))
+    expect(is_eio(unlocked) or found == b"new", f"the unlock gives {unlocked}, and a read {found!r}")
+
+
+def test_an_unlock_after_a_crash_reports_no_loss_in_a_file_that_was_never_mapped(lab: Lab) -> None:
+    lab.up()
+    fcntl.flock(guard := opened(lab.path(0, "lock")), fcntl.LOCK_EX)
+    os.write(log := opened(lab.path(0, "log")), b"unsynced")
+    lab.crash("mount-0")
+    unlocked = attempt(fcntl.flock, guard, fcntl.LOCK_UN)
+    expect(unlocked is None, f"the unlock gives {unlocked}")
+    assert is_eio(attempt(os.fsync, log)) or read_file(lab.path(1, "log")) == b"unsynced"
 
 
 def test_a_store_is_durable_once_a_close_has_passed_its_lock_on(lab: Lab) -> None:

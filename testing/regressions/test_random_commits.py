@@ -7,6 +7,7 @@ import contextlib
 import fcntl
 import os
 import random
+import signal
 import sqlite3
 import time
 from collections.abc import Callable, Iterator
@@ -14,7 +15,8 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-from harness import Lab, Mapping, attempt, expect, in_process, known_issue, read_file, wait_until, write_file
+from harness import Lab, Mapping, attempt, expect, in_process, read_file, wait_until, write_file
+from harness.lmdb import READ_ONLY, Lmdb
 
 SEED = int(os.environ.get("CATENA_COMMITS_SEED", 1))
 FAULTS = int(os.environ.get("CATENA_COMMITS_FAULTS", 3))
@@ -31,6 +33,15 @@ def insert_rows(mode: str, path: Path) -> Iterator[int]:
         for _ in range(COMMITS_PER_PROCESS):
             database.execute("insert into rows values (?)", [number := int.from_bytes(os.urandom(7))])
             yield number
+
+
+def add_keys(path: Path) -> Iterator[int]:
+    database = Lmdb(path.parent)
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    for _ in range(COMMITS_PER_PROCESS):
+        signal.alarm(20)  # A writer that dies of SIGBUS cannot wake those that wait for its mutex.
+        database.add(number := int.from_bytes(os.urandom(7)))
+        yield number
 
 
 def count(is_mapped: bool, path: Path) -> Iterator[int]:
@@ -54,6 +65,7 @@ PROGRAMS: dict[str, tuple[Program, list[int]]] = {
     "wal-on-two": (partial(insert_rows, "wal"), [0, 1]),
     "journal-on-one": (partial(insert_rows, "delete"), [0, 0]),
     "journal-on-two": (partial(insert_rows, "delete"), [0, 1]),
+    "lmdb-on-one": (add_keys, [0, 0]),
     "written-counter": (partial(count, False), [0, 1]),
     "mapped-counter": (partial(count, True), [0, 1]),
 }
@@ -70,7 +82,6 @@ def inject(lab: Lab, fault: str) -> None:
     lab.do("heal" if fault == "cut" else "start", "mount-0")
 
 
-@known_issue("published-stores-vanish", sometimes=True)
 @pytest.mark.time_limit(240 + 60 * FAULTS)
 def test_no_commit_is_lost_to_deaths_partitions_and_crashes(lab: Lab) -> None:
     def commits(name: str) -> list[int]:
@@ -115,16 +126,16 @@ def test_no_commit_is_lost_to_deaths_partitions_and_crashes(lab: Lab) -> None:
 
     for name in PROGRAMS:
         path, confirmed = lab.path(1, name) / "file", commits(name)
+        for file in path.parent.iterdir():
+            attempt(write_file, file, b"", 0)  # This reports a dead host's unsynced writes.
         if "counter" in name:
             kept = set(range(int.from_bytes(read_file(path)) + 1))
+        elif "lmdb" in name:
+            keys = Lmdb(path.parent, READ_ONLY)
+            kept = {number for number in confirmed if number in keys}
         else:
-            for file in path.parent.iterdir():
-                attempt(write_file, file, b"", 0)  # This reports a dead host's unsynced writes.
             database = sqlite3.connect(path, timeout=60)
             assert database.execute("pragma integrity_check").fetchall() == [("ok",)], f"{name} is damaged"
             kept = {number for (number,) in database.execute("select * from rows")}
         lost = len(confirmed) - len(kept.intersection(confirmed))
-        loss = f"{name} has lost {lost} of {len(confirmed)} commits, with seed {SEED}"
-        # The known issue excuses only the mapped counter.
-        assert not lost or name == "mapped-counter", loss
-        expect(not lost, loss)
+        expect(not lost, f"{name} has lost {lost} of {len(confirmed)} commits, with seed {SEED}")

@@ -150,6 +150,8 @@ impl<'a> Racer<'a> {
         if self.file.is_some() {
             self.call(Request::Close);
         }
+        // The unlock may have failed, to report lost stores.
+        self.is_locked = false;
     }
 
     fn call(&mut self, request: Request) {

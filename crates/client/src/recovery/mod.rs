@@ -77,7 +77,9 @@ impl Client {
     pub fn fail_interrupted_write_back(&self, handle: Handle) -> Result<()> {
         let inode = &self.core.handles.writable(handle)?.inode;
         let error = Error::io("the mount's process died during the write-back of a mapping");
-        record_dropped_writes(inode, &mut inode.state.lock(), error);
+        let state = &mut inode.state.lock();
+        self.core.record_write_back(inode, state);
+        record_dropped_writes(inode, state, error);
         Ok(())
     }
 }
@@ -129,8 +131,6 @@ impl Core {
             // The join must claim the stores that the kernel may have, and no recall may be answered without them.
             self.inodes.invalidator.awaits_callback.store(true, SeqCst);
             state.pages.may_exist = true;
-            // The writes that died with the predecessor may have been stores, whose loss an unlock must report.
-            state.stores.written_back_at = catena_types::Moment::now();
         }
         drop(state);
         self.handles.restore(inode, saved);

@@ -373,11 +373,15 @@ impl Core {
         let (lease_generation, &WriteBacks { applied, uncovered, are_overtaken, .. }) =
             (state.lease_generation, &state.write_backs);
         let rivals = |position| match applied + position < uncovered {
-            _ if are_overtaken || self.bars_stores(inode.id) => Rivals::LaterWrites,
+            _ if are_overtaken => Rivals::LaterWrites,
             true => Rivals::Stores,
             false => Rivals::None,
         };
         let merge = |bytes: &mut [u8]| {
+            // Even a page that is unchanged counts. Its store may have repeated the next holder's increment.
+            if self.bars_stores(inode.id) {
+                return Err("a process that has lost an exclusive lock may have made these stores");
+            }
             (0..).zip(run).try_for_each(|(position, write_back)| {
                 let [start, end] = [write_back.range.start, write_back.range.end]
                     .map(|offset| (offset.min(range.end) - range.start) as usize);

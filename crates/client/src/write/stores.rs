@@ -39,6 +39,8 @@ pub(crate) struct Stores {
     reported_drop: Option<Moment>,
     /// The latest threads to open the file for writing or to read its pages. They may have unmapped it by the time that they unlock.
     pub users: Vec<u32>,
+    /// A predecessor has dropped writes at this time, and whose they were is unknown.
+    pub inherited_drop: Option<Moment>,
 }
 
 impl Stores {
@@ -174,6 +176,17 @@ impl Core {
         }
     }
 
+    /// For a file whose pages a predecessor has read. The writes that died with it may have been stores, whose loss an unlock must
+    /// report even if the file has been closed.
+    pub fn inherit_mapping(&self, inode: &Arc<Inode>) {
+        let state = &mut inode.state.lock();
+        state.record_mapped();
+        state.stores.inherited_drop = state.errors.dropped_at();
+        if state.stores.inherited_drop.is_some() {
+            self.record_write_back(inode, state);
+        }
+    }
+
     /// Call after a release. An unlock must still report a closed file's dropped stores.
     pub fn forget_write_backs(&self, state: &State) {
         if state.writable_opens == 0
@@ -208,7 +221,8 @@ impl Core {
     pub fn announce_mapping(&self, inode: &Inode, lock: &Lock) -> Result<()> {
         let state = &mut inode.state.lock();
         let tenure = Some(state.locks.tenure);
-        if (lock.family, lock.kind) == (LockFamily::Posix, LockKind::Write)
+        if lock.family == LockFamily::Posix
+            && (lock.kind == LockKind::Write || state.locks.may_give_up(lock))
             && state.stores.is_mapped
             && state.stores.announced_in != tenure
             && state.locks.handles_with_parts().next().is_some()

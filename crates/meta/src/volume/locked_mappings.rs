@@ -4,8 +4,13 @@
 //! exclusive locks on other parts to update it. Whoever finds no lock on the file rebuilds it. An unlock makes the stores durable. If
 //! they are lost before that, the updater may still take its update for complete, and the others would undo it.
 //!
+//! LMDB updates the file under no lock but the shared one, and all its users are on one host. So any loss of the stores or the locks of
+//! a file's only host counts too.
+//!
 //! The file is then *spoiled*: nobody gets an `fcntl` lock on it until all those locks have gone. A program that saw those locks must
 //! then begin with an exclusive one.
+
+use std::collections::BTreeSet;
 
 use catena_types::{ClientId, Feature, InodeId};
 use catena_wire::meta::{Error, LockKind, MappingReport};
@@ -16,6 +21,14 @@ use crate::tree::{Change, HeldLock, MappingState};
 /// Users mark their presence on one byte, to which a neighbouring lock may be joined. A longer shared lock is a reader's, as on an SQLite
 /// database that is mapped only to be read.
 const MAX_MARK_BYTES: u64 = 16;
+
+impl HeldLock {
+    fn is_mark(&self) -> bool {
+        !self.lock.flock
+            && self.lock.kind == LockKind::Read
+            && self.lock.last - self.lock.first < MAX_MARK_BYTES
+    }
+}
 
 impl Volume {
     pub(super) fn record_mapping(&mut self, inode: InodeId, client: ClientId, report: MappingReport) {
@@ -30,18 +43,53 @@ impl Volume {
         }
         if report == MappingReport::LostStores {
             self.spoil_if_updating(inode, client);
+            self.spoil_if_only_user(inode, client);
+        }
+    }
+
+    /// For a client that has lost stores to the file, or is losing its locks on it.
+    pub(super) fn spoil_if_only_user(&mut self, inode: InodeId, client: ClientId) {
+        if self.mapping_state(inode) == Some(MappingState::Intact)
+            && self.fcntl_locks(inode).all(|held| held.client == client)
+            && self.fcntl_locks(inode).any(HeldLock::is_mark)
+        {
+            self.spoil(inode, client);
+        }
+    }
+
+    fn spoil(&mut self, inode: InodeId, client: ClientId) {
+        tracing::warn!(%inode, %client, "{}", Error::StoresLost);
+        self.set_mapping_state(inode, Some(MappingState::Spoiled));
+    }
+
+    /// For a request that can wait. Whether it would join users that are all silent, and whose stores may be lost.
+    pub(super) fn joins_silent_users(&mut self, inode: InodeId, wanted: HeldLock) -> Result<bool, Error> {
+        let is_silent = |held: &HeldLock| held.client != wanted.client && !self.is_heard(held.client);
+        if !wanted.is_mark()
+            || self.mapping_state(inode) != Some(MappingState::Intact)
+            || !self.fcntl_locks(inode).all(is_silent)
+            || !self.fcntl_locks(inode).any(HeldLock::is_mark)
+        {
+            return Ok(false);
+        }
+        self.take_locks_of_expired_users(inode);
+        self.check_not_spoiled(inode, wanted).map(|()| self.fcntl_locks(inode).next().is_some())
+    }
+
+    fn take_locks_of_expired_users(&mut self, inode: InodeId) {
+        for client in BTreeSet::from_iter(self.fcntl_locks(inode).map(|held| held.client)) {
+            self.take_locks_if_expired(inode, client);
         }
     }
 
     /// For a client that may have lost stores to the file.
     pub(super) fn spoil_if_updating(&mut self, inode: InodeId, client: ClientId) {
-        let locks = || self.fcntl_locks(inode).filter(|held| held.client == client).map(|held| held.lock);
+        let locks = || self.fcntl_locks(inode).filter(|held| held.client == client);
         if self.mapping_state(inode) == Some(MappingState::Intact)
-            && locks().any(|lock| lock.kind == LockKind::Read && lock.last - lock.first < MAX_MARK_BYTES)
-            && locks().any(|lock| lock.kind == LockKind::Write)
+            && locks().any(HeldLock::is_mark)
+            && locks().any(|held| held.lock.kind == LockKind::Write)
         {
-            tracing::warn!(%inode, %client, "{}", Error::StoresLost);
-            self.set_mapping_state(inode, Some(MappingState::Spoiled));
+            self.spoil(inode, client);
         }
     }
 
@@ -59,9 +107,7 @@ impl Volume {
         }
         let is_exclusive = wanted.lock.kind == LockKind::Write;
         if self.mapping_state(inode) == Some(MappingState::Spoiled) {
-            for client in Vec::from_iter(self.fcntl_locks(inode).map(|held| held.client)) {
-                self.take_locks_if_expired(inode, client);
-            }
+            self.take_locks_of_expired_users(inode);
             // A shared lock may come from a program that saw the last users' locks, and so will not rebuild the file.
             if !is_exclusive || self.fcntl_locks(inode).next().is_some() {
                 return Err(Error::StoresLost);

@@ -94,6 +94,9 @@ impl Volume {
             }
             return Err(if may_wait { AttemptError::Wait(inode) } else { Error::WouldBlock.into() });
         }
+        if wait && self.joins_silent_users(inode, wanted)? {
+            return Err(if waited < LOCK_WAIT { self.wait_for_time() } else { Error::WouldBlock.into() });
+        }
         if lock.kind != LockKind::Unlock {
             let may_wait = waited < if wait { LOCK_WAIT } else { MAX_FENCE_WAIT };
             self.await_fence(inode, None)
@@ -170,6 +173,7 @@ impl Volume {
     }
 
     pub(super) fn drop_locks(&mut self, inode: InodeId, client: ClientId) {
+        self.spoil_if_only_user(inode, client);
         self.set_locks(
             inode,
             self.tree.locks(inode).iter().filter(|held| held.client != client).copied().collect(),

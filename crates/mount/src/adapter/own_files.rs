@@ -142,7 +142,8 @@ impl OwnFiles {
                 while let Ok(job) = jobs.recv_timeout(2 * MAX_IDLE) {
                     let _ = finish.send(job.run(file.as_fd(), writer));
                 }
-                Ok(0)
+                // A job may still be sent, and must not take this for its own result.
+                Err(Errno::TIMEDOUT)
             });
             threads.lock().retain(|it| it.thread != thread);
             let _ = finish.send(outcome);

@@ -407,12 +407,12 @@ pub fn has_unchanged_page(baselines: &[Baseline], pages: &[u8]) -> bool {
 impl Baseline {
     fn merge(&self, page: &[u8], present: &mut [u8], rivals: Rivals) -> Result<(), &'static str> {
         let stored = &page[..present.len()];
-        if stored == present || self.hash == Some(hash_of(page)) {
+        if self.hash == Some(hash_of(page)) {
             return Ok(());
         } else if rivals == Rivals::LaterWrites {
-            // Such a write may have put the baseline's own bytes there.
+            // Such a write may have put the baseline's own bytes there, or have repeated an increment that it did not see.
             return Err(OVERTAKEN);
-        } else if self.hash == Some(hash_of(present)) {
+        } else if stored == present || self.hash == Some(hash_of(present)) {
             present.copy_from_slice(stored);
         } else {
             let baseline = &self.page.as_ref().ok_or(NO_COPY)?[..present.len()];
@@ -478,6 +478,7 @@ mod tests {
         };
         assert_eq!(merged(b"a.", *b"b."), Err(OVERTAKEN));
         assert_eq!(merged(b"a.", *b".."), Err(OVERTAKEN));
+        assert_eq!(merged(b"a.", *b"a."), Err(OVERTAKEN));
         assert_eq!(merged(b"..", *b"b."), Ok(*b"b."));
     }
 
