@@ -7,10 +7,13 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [Python: Ctrl-C can hide the loss that a directory's rename reports](ctrl-c-hides-a-loss-below-a-renamed-directory.md) | lost data |
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
+| [Python: blocking a signal does not protect a save](packages-threads-take-blocked-signals.md) | lost data |
 | [On a mount with no free descriptor, a large asynchronous write destroys another host's synced bytes](request-overtakes-a-write-without-descriptors.md) | lost data |
+| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [After `catena accept`, a file whose lost bytes give `EIO` can be published](accepted-file-with-lost-bytes-can-be-published.md) | wrong answer |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
 | [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
@@ -22,11 +25,13 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
+| [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
 | [One logged write to a damaged page closes the whole of a last copy](logged-write-prevents-a-salvage.md) | hang or crash |
 | [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
+| [With conda's Python, the read proxy takes minutes to start](proxy-starts-slowly-without-close-range.md) | hang |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
@@ -39,6 +44,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A lost lock makes other processes' database fail](lost-lock-fails-a-neighbours-database.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
 | [Just after a failover, an owner buffers writes although another host has the file open for writing](owner-buffers-before-a-writer-has-rejoined.md) | broken promise |
+| [One job's resource limits make other jobs' reads fail](proxy-keeps-its-starters-resource-limits.md) | broken promise |
+| [Python: an exit amid writing threads can leave a false report of dropped writes](python-exit-leaves-a-false-report-of-loss.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A second restore from one backup puts unchanged files in doubt](repeated-restore-puts-unchanged-files-in-doubt.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |

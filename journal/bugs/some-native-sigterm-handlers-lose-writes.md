@@ -1,0 +1,13 @@
+# Python: some native handlers of SIGTERM run before the writes are saved
+
+**Status:** open. **Kind:** lost data. **Area:** other.
+
+**How it showed.** A job called `faulthandler.register(signal.SIGTERM, chain=True)`, wrote a file and got SIGTERM. The file was empty, and the package printed no warning. The same happened when a native handler that calls `_exit` had replaced an earlier native handler. Release 0.2.0 has the same fault.
+
+**Found by.** An independent test of the Python package, on a lab.
+
+**Cause.** In `python/src/sigterm.rs`, `is_pythons` takes the first handler that it finds in the interpreter's library for the one that runs Python code. That of `faulthandler` is in the same library. And `claim` intercepts only the first native handler that it has seen.
+
+**Fix.** None yet. `set_python_handler` could record the address of Python's handler.
+
+**Test.** `test_writes_are_saved_before_any_native_handler_of_sigterm` in `testing/regressions/test_python_environments.py` is expected to fail.
