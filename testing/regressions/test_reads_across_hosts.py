@@ -3,27 +3,38 @@
 import os
 import signal
 
-from harness import PAGE, Lab, expect, freeze, in_thread, known_issue, summary
+import pytest
+from harness import PAGE, Lab, expect, freeze, in_thread, known_issue, summary, wait_until
 from harness.reads import Reader
 
 
-@known_issue("growth-seen-on-one-host-is-missed-on-another")
-def test_a_record_that_one_host_has_read_is_inside_the_file_on_another(lab: Lab) -> None:
-    def await_record() -> bytes:
-        while not (found := os.pread(first, PAGE, PAGE)):
+@pytest.mark.parametrize(
+    ("way", "host"), [("pread", 2), ("sendfile", 2), ("fstat", 2), ("lseek", 2), ("pread", 0), ("fstat", 0)]
+)
+def test_a_record_that_one_host_has_read_is_inside_the_file_on_another(lab: Lab, way: str, host: int) -> None:
+    """Host 0 appends the record."""
+
+    def sees_record() -> bool:
+        if way == "fstat":
+            return os.fstat(first.descriptor).st_size > PAGE
+        if way == "lseek":
+            return os.lseek(first.descriptor, 0, os.SEEK_END) > PAGE
+        return first.read(way, PAGE, PAGE) == record
+
+    def read_after_the_first() -> bytes:
+        while not sees_record():
             pass
-        return found
+        return second.read("sendfile", PAGE, PAGE)
 
     lab.up(mounts=3)
-    (writing, slow, quick), record = lab.paths("log"), b"r" * PAGE
-    log = os.open(writing, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    paths, record = lab.paths("log"), b"r" * PAGE
+    log = os.open(paths[0], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     os.write(log, bytes(PAGE))  # The readers then get no lease, for which the next append would wait.
-    first, second = os.open(quick, os.O_RDONLY), Reader(slow)
+    first, second = Reader(paths[host]), Reader(paths[1])
     freeze(lab.pid("mount-1"))
-    append = in_thread(os.write, log, record)
-    reads = in_thread(lambda: (await_record(), second.read("sendfile", PAGE, PAGE)))
+    append, reads = in_thread(os.write, log, record), in_thread(read_after_the_first)
     reads.outcome(5)  # Either read may wait for the frozen mount.
     lab.signal(signal.SIGCONT, "mount-1")
-    earlier, later = reads.result()
-    assert (append.result(), earlier) == (PAGE, record)
-    expect(later == record, f"after another host has read the record, sendfile gives {summary(later)}")
+    later = reads.result()
+    assert append.result() == PAGE
+    expect(later == record, f"after another host has seen the record, sendfile gives {summary(later)}")

@@ -3,6 +3,8 @@
 //! The kernel ends some reads at that size without a request. So a mount *follows* the files that it may read that way,
 //! and **a call that changes the size of a file returns only once every follower has raised its kernel's size.**
 //!
+//! A read or a `stat` can see the new size earlier, so it [waits for the followers](Client::await_followers) too.
+//!
 //! A client with a cached or owned lease follows at no cost, since nobody else can write. It tells meta when it gives
 //! that lease up. A writer likewise pays nothing until meta says that another client follows.
 
@@ -43,10 +45,25 @@ pub(crate) struct Following {
     pub resized: Serial,
     /// See [`InodeInfo::rewritten_size`]. This includes the writes that meta does not know of yet.
     pub rewritten_size: u64,
+    /// The latest information about the file, and its [`InodeInfo::unconfirmed_from`].
+    described: Serial,
+    unconfirmed_from: Option<u64>,
+    /// Growth past this size is by calls of this client that have yet to announce it.
+    unannounced_from: u64,
 }
 
 impl Following {
+    /// Call also for information that a recall has overtaken, since a `stat` still shows its size.
+    pub fn note_confirmations(&mut self, info: &InodeInfo, is_owner: bool) {
+        if info.serial > self.described {
+            (self.described, self.unconfirmed_from) = (info.serial, info.unconfirmed_from);
+            self.unannounced_from =
+                info.attributes.size.max(if is_owner { self.unannounced_from } else { 0 });
+        }
+    }
+
     pub fn adopt(&mut self, info: &InodeInfo, is_owner: bool) {
+        self.note_confirmations(info, is_owner);
         self.rewritten_size = info.rewritten_size.max(if is_owner { self.rewritten_size } else { 0 });
         self.is_followed = info.is_followed || info.serial < self.queried;
     }
@@ -86,6 +103,14 @@ impl State {
         let (lease_generation, size) = self.following.announced;
         self.following.is_followed && (lease_generation != self.lease_generation || end > size)
     }
+
+    fn has_unannounced(&self, end: u64) -> bool {
+        self.writable_opens > 0 && end > self.following.unannounced_from && self.must_announce(end)
+    }
+
+    fn has_unconfirmed(&self, end: u64) -> bool {
+        self.following.unconfirmed_from.is_some_and(|from| from < end)
+    }
 }
 
 impl Client {
@@ -116,6 +141,40 @@ impl Client {
         let was_asked = self.core.confirm_following(&file.inode, state)?;
         state.following.began_under_lease |= !was_asked && state.following.handles == 1;
         Ok(true)
+    }
+
+    /// Whether [`Self::await_followers`] has anything to wait for.
+    pub fn may_be_ahead_of_followers(&self, inode: InodeId, end: u64) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| {
+            let state = inode.state.lock();
+            state.has_unannounced(end) || state.has_unconfirmed(end)
+        })
+    }
+
+    /// Call before a program is shown that the file reaches `end`. Returns once the other hosts' kernels know that it does.
+    pub fn await_followers(&self, inode: InodeId, end: u64) -> Result<()> {
+        let Some(inode) = self.core.inodes.get(inode) else { return Ok(()) };
+        let state = &mut inode.state.lock();
+        if state.has_unannounced(end) {
+            self.core.announce_size(&inode, state, Some(end));
+            crate::interrupt::check()?;
+        }
+        if state.has_unconfirmed(end) {
+            let (described, size) = (state.following.described, state.attributes.size.max(end));
+            let operation = Operation::AwaitFollowers { inode: inode.id, size };
+            match Guard::unlocked(state, || inode.session.call(operation)) {
+                // A leader of the previous release may have taken over.
+                Err(error) if !error.is_unsupported() => return Err(error),
+                _ if state.following.described != described => {}
+                _ => state.following.unconfirmed_from = Some(size),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the lease under which the file's pages are read is about to be given up.
+    pub fn are_pages_leaving(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().pages.are_leaving())
     }
 
     /// Whether `size`, which the followed file has had, may by now lie inside a single write.
@@ -190,6 +249,8 @@ impl Core {
     /// this client is stopping.
     pub fn announce_size(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, end: Option<u64>) {
         if !state.must_announce(end.unwrap_or(u64::MAX)) {
+            let size = end.unwrap_or(state.attributes.size);
+            state.following.unannounced_from = state.following.unannounced_from.max(size);
             return;
         }
         let announced = (state.lease_generation, state.attributes.size.max(end.unwrap_or(0)));

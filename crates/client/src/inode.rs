@@ -352,6 +352,7 @@ impl State {
     /// reply, a recall or a rejoin has overtaken it.
     pub fn apply_info(&mut self, info: &InodeInfo, sent: Moment, floor: Serial) -> bool {
         if info.serial <= self.serial || info.serial < floor {
+            self.following.note_confirmations(info, self.owner.is_some());
             return false;
         }
         self.serial = info.serial;
@@ -534,6 +535,7 @@ mod tests {
             has_passed_no_stores: false,
             is_executed: false,
             rewritten_size: 0,
+            unconfirmed_from: None,
         }
     }
 

@@ -61,6 +61,7 @@ impl Metrics {
             | ConfirmSize { .. }
             | ReportOpens { .. }
             | AnnounceSize { .. }
+            | AwaitFollowers { .. }
             | AwaitFence { .. }
             | Leave => {
                 return None;

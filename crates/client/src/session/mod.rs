@@ -468,6 +468,7 @@ fn changes_nothing(operation: &Operation) -> bool {
             | ResumeWriting { .. }
             | FollowSize { .. }
             | AnnounceSize { .. }
+            | AwaitFollowers { .. }
     )
 }
 

@@ -207,6 +207,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::ReportSize { .. }
         | Operation::ConfirmLocks { .. }
         | Operation::FollowSize { .. }
+        | Operation::AwaitFollowers { .. }
         | Operation::ConfirmSize { .. }
         | Operation::Sync { .. }
         | Operation::CheckDoubts { .. }

@@ -246,6 +246,7 @@ impl Volume {
                 Operation::ResumeWriting { inode, .. } | Operation::SetWriter { inode, is_writer: true, .. },
                 Ok(_),
             ) => self.journal.gate_of_inode(*inode),
+            (Operation::AwaitFollowers { inode, .. }, Ok(_)) => self.journal.gate_of_inode(*inode),
             (Operation::RequestQuota { .. } | Operation::SetWriter { is_writer: false, .. }, Ok(_)) => {
                 Gate::default()
             }
@@ -335,6 +336,9 @@ impl Volume {
             Operation::AnnounceSize { inode, end } => {
                 self.announce_size(waiter, *inode, *end)?;
                 return self.acquire(waiter.context(), *inode, Want::Name).map(reply);
+            }
+            Operation::AwaitFollowers { inode, size } => {
+                return self.await_followers(waiter, *inode, *size).map(|()| Reply::Done);
             }
             Operation::Locate { inode, bytes } => {
                 return self.locate(waiter.context(), *inode, bytes).map(reply);

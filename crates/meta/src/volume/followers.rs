@@ -10,6 +10,9 @@
 //! A writer can die before it has announced. So meta itself starts a round for the followers that still lack a size which was
 //! published [`ANNOUNCEMENT_DUE`] ago. They fetch only the published size, which takes no lease from any writer.
 //!
+//! A size is published before the followers have it. So a client that is about to show it to a program
+//! [waits for them](Volume::await_followers) too. Otherwise a later call on a follower's host could end at the old size.
+//!
 //! Invariants:
 //! - A follower is taken to have more than the published size only while a range lease covers the end of such a write.
 //! - A writer skips its announcements only after an inode's information has said that no other client follows.
@@ -60,6 +63,14 @@ pub struct Followers {
     rewritten_size: Option<u64>,
     /// The size before the last truncate, which a follower's kernel may still have.
     cut_from: Option<u64>,
+}
+
+impl Followers {
+    fn note_if_finished(&mut self) {
+        if self.awaited.is_empty() && !self.round.is_buffered {
+            self.finished = self.round;
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -212,12 +223,9 @@ impl Volume {
         } else if !self.followers.get(&inode).is_some_and(|it| it.clients.iter().any(must_be_told)) {
             return Ok(());
         }
-        let (serial, size) = (self.next_serial(), self.published_size(inode));
         let buffered_end = end.filter(|&end| self.is_buffered(inode, end));
         let followers = self.followers.entry(inode).or_default();
-        if followers.awaited.is_empty() && !followers.round.is_buffered {
-            followers.finished = followers.round;
-        }
+        followers.note_if_finished();
         let finished = followers.finished;
         if finished.serial > waiter.arrived && finished.skipped.is_none_or(|skipped| skipped == client) {
             return Ok(());
@@ -227,16 +235,23 @@ impl Volume {
             None => _ = followers.announcers.insert(client),
         }
         if followers.awaited.is_empty() {
-            let mut announcers = std::mem::take(&mut followers.announcers);
-            let is_buffered = announcers.is_empty();
-            announcers.insert(client);
-            let skipped = (announcers.len() == 1).then_some(client);
-            let buffered_size = is_buffered.then_some(followers.buffered_size);
-            let round = Round { serial, size: buffered_size.unwrap_or(size), skipped, is_buffered };
-            let told = Vec::from_iter(followers.clients.keys().copied().filter(|&it| Some(it) != skipped));
-            self.tell_followers(inode, round, told, buffered_size);
+            self.tell_announced_size(inode, client);
         }
         Err(AttemptError::Wait(inode))
+    }
+
+    /// Starts a round for the announcements that wait, and for `client`. None may be in progress.
+    fn tell_announced_size(&mut self, inode: InodeId, client: ClientId) {
+        let (serial, size) = (self.next_serial(), self.published_size(inode));
+        let followers = self.followers.entry(inode).or_default();
+        let mut announcers = std::mem::take(&mut followers.announcers);
+        let is_buffered = announcers.is_empty();
+        announcers.insert(client);
+        let skipped = (announcers.len() == 1).then_some(client);
+        let buffered_size = is_buffered.then_some(followers.buffered_size);
+        let round = Round { serial, size: buffered_size.unwrap_or(size), skipped, is_buffered };
+        let told = Vec::from_iter(followers.clients.keys().copied().filter(|&it| Some(it) != skipped));
+        self.tell_followers(inode, round, told, buffered_size);
     }
 
     fn tell_followers(
@@ -247,7 +262,9 @@ impl Volume {
         buffered_size: Option<u64>,
     ) {
         let (serial, notice) = (round.serial, SizeNotice { sent: self.now.moment, inherited: None });
-        self.followers.entry(inode).or_default().round = round;
+        let followers = self.followers.entry(inode).or_default();
+        followers.note_if_finished();
+        followers.round = round;
         for follower in told {
             self.await_size(inode, follower, notice);
             self.notify(follower, Gate::default(), Notice::SizeChanged { inode, serial, buffered_size });
@@ -279,14 +296,55 @@ impl Volume {
                 && self.followers.get(inode).is_none_or(|it| it.awaited.is_empty())
         };
         for (inode, growth) in Vec::from_iter(self.growths.extract_if(.., is_due)) {
-            let size = self.published_size(inode);
-            let told = Vec::from_iter(self.followers_behind(inode, growth.size.min(size)));
-            if !told.is_empty() {
-                let round = Round { serial: self.next_serial(), size, skipped: None, is_buffered: true };
-                self.tell_followers(inode, round, told, Some(0));
-            }
+            self.tell_published_size(inode, growth.size);
             self.record_growth(inode);
         }
+    }
+
+    /// Starts a round for the followers that lack the published size, if any lacks `needed`. None may be in progress.
+    fn tell_published_size(&mut self, inode: InodeId, needed: u64) {
+        let size = self.published_size(inode);
+        if self.followers_behind(inode, needed.min(size)).next().is_some() {
+            let told = Vec::from_iter(self.followers_behind(inode, size));
+            let round = Round { serial: self.next_serial(), size, skipped: None, is_buffered: true };
+            self.tell_followers(inode, round, told, Some(0));
+        }
+    }
+
+    /// The smallest size that the kernel of a follower other than `client` may have. An owner has made the file that long itself.
+    fn least_followed_size(&self, inode: InodeId, client: ClientId) -> Option<u64> {
+        let (followers, owner) = (&self.followers.get(&inode)?.clients, self.leases.owner(inode));
+        let others = followers.iter().filter(|&(&other, _)| other != client && Some(other) != owner);
+        others.map(|(_, follower)| follower.size).min()
+    }
+
+    /// See [`catena_wire::meta::InodeInfo::unconfirmed_from`].
+    pub(super) fn unconfirmed_from(&self, inode: InodeId, client: ClientId) -> Option<u64> {
+        let least = self.least_followed_size(inode, client).filter(|&it| it < self.published_size(inode))?;
+        // A write that has crossed the old end shows in the bytes before it too.
+        Some(if least < self.rewritten_size(inode) { 0 } else { least })
+    }
+
+    /// Succeeds once every other follower has `size`, or the published size if that is smaller.
+    pub(super) fn await_followers(&mut self, waiter: &Waiter, inode: InodeId, size: u64) -> Attempt {
+        let (client, size) = (waiter.client, size.min(self.published_size(inode)));
+        if self.least_followed_size(inode, client).is_none_or(|least| size <= least) {
+            return Ok(());
+        }
+        let followers = self.followers.entry(inode).or_default();
+        if followers.awaited.is_empty() {
+            let round = followers.round;
+            if round.serial > waiter.arrived && round.size >= size && round.skipped.is_none() {
+                // The round has given up on a host whose successors keep dying.
+                return Ok(());
+            } else if followers.announcers.is_empty() {
+                self.tell_published_size(inode, size);
+            } else {
+                // Readers must not keep the writers from their round.
+                self.tell_announced_size(inode, client);
+            }
+        }
+        Err(AttemptError::Wait(inode))
     }
 
     fn await_size(&mut self, inode: InodeId, follower: ClientId, notice: SizeNotice) {

@@ -420,6 +420,7 @@ impl Volume {
             has_dirty_tail: stored.record.is_restored(),
             has_passed_no_stores: false,
             rewritten_size: self.rewritten_size(inode),
+            unconfirmed_from: self.unconfirmed_from(inode, client),
             is_executed: self.is_executed(inode),
         }
     }

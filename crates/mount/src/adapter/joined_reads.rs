@@ -127,6 +127,10 @@ impl Adapter {
                 && step.start + filled.length() as u64 == end
                 && self.client.size(InodeId(part.header.node)).errno()? > end
             {
+                // The read would have the start of that write, and a length from before it.
+                if self.client.may_be_inside_a_write(InodeId(part.header.node), size).errno()? {
+                    return Err(AMBIGUOUS);
+                }
                 return Ok(take_front(
                     &mut filled.parts,
                     size.checked_sub(step.start).ok_or(AMBIGUOUS)? as usize,

@@ -52,6 +52,7 @@ impl Adapter {
             let mut wait = Some(self.lease_waits.begin(header, bytes.clone(), interrupt.clone()));
             let filled = self.files.read_pages(inode, node, bytes.clone(), changes, || {
                 let size = lease.acquire().errno()?;
+                fit.await_followers(size)?;
                 drop(wait.take());
                 // Under this lease it asks meta nothing, and the size is raised below.
                 self.client.follow_size(handle).errno()?;

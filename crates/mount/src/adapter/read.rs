@@ -42,7 +42,11 @@ impl Adapter {
             // A raise can wait for a truncate, and that for a page read which needs this read's share of the memory.
             let mut uncharge = || filled = ReadData::uncharged(std::mem::take(&mut filled.parts));
             self.files.page_reads.await_passed_changes(inode, &(offset..offset + length), &mut uncharge)?;
-            self.sizes.show_read(inode, offset + length, uncharge)?;
+            self.sizes.show_read(inode, offset + length, &mut uncharge)?;
+            if self.client.may_be_ahead_of_followers(inode, offset + length) {
+                uncharge();
+                self.client.await_followers(inode, offset + length).errno()?;
+            }
         }
         Ok(filled)
     }

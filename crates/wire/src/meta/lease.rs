@@ -177,6 +177,9 @@ pub struct InodeInfo {
     /// Since protocol version 10.
     #[serde(default)]
     pub rewritten_size: u64,
+    /// Another follower's kernel may lack the published size. Bytes past this offset may be shown to a program only after an
+    /// [`AwaitFollowers`](super::Operation::AwaitFollowers). Since protocol version 10.
+    pub unconfirmed_from: Option<u64>,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

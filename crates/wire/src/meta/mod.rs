@@ -865,6 +865,13 @@ pub enum Operation {
         /// The versions of chains that have been rolled back, unless the volume is known to have heard of that.
         rollbacks: Vec<(ChainId, catena_types::ChainVersion)>,
     },
+    /// Waits until the other clients that follow the file have a size that the caller is about to show. Since protocol version 10.
+    AwaitFollowers {
+        /// The file that has grown.
+        inode: InodeId,
+        /// If the published size is smaller, that is enough.
+        size: u64,
+    },
 }
 
 impl Operation {

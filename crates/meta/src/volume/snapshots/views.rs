@@ -101,6 +101,7 @@ impl Volume {
             has_passed_no_stores: false,
             is_executed: false,
             rewritten_size: 0,
+            unconfirmed_from: None,
             unsynced: Default::default(),
         })
     }

@@ -125,6 +125,7 @@ impl Sizes {
             // `tar --sparse` takes a file with no blocks for one hole, and does not read it.
             found.allocated_bytes = found.allocated_bytes.max(found.size);
         }
+        self.client.await_followers(inode, found.size).errno()?;
         self.show_to_aliases(node, found.size).map(|()| found)
     }
 
@@ -143,6 +144,7 @@ impl Sizes {
         loop {
             let epoch = self.look(node, RememberedSize::epoch);
             let found = self.client.getattr(inode).errno()?;
+            self.client.await_followers(inode, found.size).errno()?;
             self.raise_from(node, (found.size, epoch), true, &fetch)?;
             self.show_to_aliases(node, found.size)?;
             if self.look(node, RememberedSize::high) > found.size {

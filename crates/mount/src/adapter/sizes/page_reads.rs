@@ -8,11 +8,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
 use std::time::Duration;
 
+use catena_client::Interrupt;
 use rustix::io::{Errno, Result};
 
 use super::{BRIEF_WAIT, POLL_INTERVAL, Sizes, pause};
+use crate::adapter::ToErrno;
 use crate::fuse::caller::{AnsweredCall, is_runnable};
 use crate::fuse::own_calls::remembered_size;
 use crate::kernel::lease_waits::may_be_one_folio;
@@ -37,6 +40,39 @@ pub struct PageFit<'sizes> {
 impl<'sizes> PageFit<'sizes> {
     pub fn new(sizes: &'sizes Arc<Sizes>, node: u64, bytes: Range<u64>) -> Self {
         Self { sizes, node, bytes, blocked_attempts: 0, zeroed_from: None, watched: None }
+    }
+
+    /// Waits until other hosts' kernels have the size that these pages show, in a file of `size` bytes.
+    ///
+    /// Those hosts may be waiting for this one's lease, or for its truncate, either of which waits for these pages. The read then
+    /// goes ahead: see `journal/bugs/growth-seen-on-one-host-is-missed-on-another.md`.
+    pub fn await_followers(&self, size: u64) -> Result<()> {
+        let Self { sizes, node, .. } = *self;
+        let (inode, end) = (sizes.inode(node), size.min(self.bytes.end));
+        if !sizes.client.may_be_ahead_of_followers(inode, end) {
+            return Ok(());
+        }
+        let (interrupt, (finish, finished)) = (Interrupt::default(), sync_channel(1));
+        let (client, guard) = (sizes.client.clone(), interrupt.clone());
+        sizes
+            .threads
+            .run(move || _ = finish.send(guard.guard(|| client.await_followers(inode, end).errno())));
+        let wait = || loop {
+            if let Ok(outcome) = finished.recv_timeout(BRIEF_WAIT) {
+                return outcome;
+            }
+            let may_hold_up_update = match sizes.look(node, RememberedSize::update) {
+                Update::Answered { request, .. } => !sizes.await_update(node, request, BRIEF_WAIT)?,
+                _ => false,
+            };
+            if may_hold_up_update || sizes.client.are_pages_leaving(inode) {
+                return Ok(());
+            }
+            pause()?;
+        };
+        let outcome = wait();
+        interrupt.raise();
+        outcome
     }
 
     /// Call under the lease, before reading from a file of `size` bytes. Returns false if the read must start again.
