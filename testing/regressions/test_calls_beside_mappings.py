@@ -30,7 +30,7 @@ from harness import (
     [
         (os.O_RDONLY, 64 * MIB),
         (os.O_RDWR, 64 * MIB),
-        pytest.param(os.O_RDWR, 64 * MIB + 1, marks=known_issue("copy-was-made-twice", sometimes=True)),
+        (os.O_RDWR, 64 * MIB + 1),
     ],
 )
 def test_a_copy_is_made_once_although_its_target_gets_a_page(lab: Lab, mode: int, length: int) -> None:
@@ -46,6 +46,7 @@ def test_a_copy_is_made_once_although_its_target_gets_a_page(lab: Lab, mode: int
     mapping.load(0, 1)
     assert copy.result(200) == length
     expect(read_file(there, 0, 5) == b"later", "the copy has replaced a later write")
+    assert read_file(there, 5, length) == b"c" * (length - 5) + bytes(5)
 
 
 @known_issue("kernel-discards-a-store-after-a-copy-or-a-punch", sometimes=True)

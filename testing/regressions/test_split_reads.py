@@ -141,3 +141,25 @@ def test_an_asynchronous_read_beside_an_append_ends_between_records(lab: Lab, de
         outcome in (len(record), 2 * len(record)),
         f"the read gives {outcome!r}",
     )
+
+
+@pytest.mark.parametrize("calls", [1, pytest.param(2, marks=known_issue("cut-read-mixes-new-bytes-with-an-old-length"))])
+def test_an_asynchronous_read_has_no_newer_bytes_than_its_length(lab: Lab, calls: int) -> None:
+    """Another host extends the file and overwrites it, in one call or in two, after the receipt of the read's first part."""
+    up(lab, length := 8 * MIB, mounts=3)
+    (here, there, _), size, read_vector = lab.paths("file"), 1_300_000, 7
+    write_file(there, b"o" * size)
+    descriptor = os.open(here, os.O_RDONLY | os.O_DIRECT)
+    first, late, rest = mmap.mmap(-1, MIB), buffer_with_late_tail(lab, MIB), mmap.mmap(-1, length)
+    vector = (ctypes.c_size_t * 2 * 3)((address(first), MIB), (address(late), MIB), (address(rest), length))
+    reading = in_thread(lambda: AsyncIo(read_vector, descriptor, vector, 0).wait()).settle()
+    wait_until(lambda: calls_in_progress(lab, "mount-0"), "a part is being served")
+    if calls == 2:
+        write_file(there, b"n" * size, size)
+    write_file(there, b"n" * 2 * size, 0)
+    lab.signal(signal.SIGCONT, "mount-2")
+    outcome = reading.outcome()
+    expect(
+        isinstance(outcome, InterruptedError) or (first[:1], outcome) in ((b"o", size), (b"n", 2 * size)),
+        f"the read gives {outcome!r}, and begins with {first[:1]!r}",
+    )

@@ -16,6 +16,7 @@ use crate::kernel::sizes::Shown;
 use crate::memory::Memory;
 use crate::split::Part;
 use crate::split::callers::max_file_bytes;
+use crate::split::finished_copies::FinishedCopy;
 use crate::split::steps::{CHUNK, StepReader, steps};
 
 /// A longer copy is answered short, so that its caller gets to see signals and to show progress.
@@ -34,6 +35,7 @@ impl Adapter {
         memory: &Memory,
     ) -> Result<WriteOut> {
         let target = self.nodes.inode(request.target_node);
+        self.split.finished_copies.forget(header.pid);
         // The kernel misses this when it has two nodes for the file.
         if target.0 == header.node && request.source_offset.abs_diff(request.target_offset) < request.length {
             return Err(Errno::INVAL);
@@ -87,7 +89,7 @@ impl Adapter {
         }
         if copied > 0 {
             let end = request.target_offset + copied;
-            self.save_stores_during_copy(request.target_node, request.target_offset..end)?;
+            self.save_stores_during_copy(header, request, request.target_offset..end)?;
             self.sizes.show_written(request.target_node, Shown::Write { request: header.unique, end });
             self.sizes.change(request.target_node, |it| it.end_write(header.unique, end, false));
         }
@@ -135,18 +137,39 @@ impl Adapter {
         self.baselines.has_pages(target) && self.client.has_writable_follower(target)
     }
 
-    /// For a target that has got its first page during the copy. Copying again could replace later writes, so that is the lesser
-    /// evil only if the kernel might discard stores to bytes that were never copied.
-    fn save_stores_during_copy(&self, node: u64, copied: Range<u64>) -> Result<()> {
-        let target = self.nodes.inode(node);
+    /// For a target that has got its first page during the copy. The copy is refused if the kernel might discard stores to bytes
+    /// that were never copied.
+    fn save_stores_during_copy(
+        &self,
+        header: InHeader,
+        request: CopyFileRangeIn,
+        copied: Range<u64>,
+    ) -> Result<()> {
+        let (node, target) = (request.target_node, self.nodes.inode(request.target_node));
         let splits_a_page = |edge| is_inside_a_page(edge) && self.baselines.may_have_page(target, node, edge);
         if !self.may_be_stored_to(target) {
             Ok(())
         } else if splits_a_page(copied.start) || splits_a_page(copied.end) {
+            let (thread, source_inode, handle) = (header.pid, header.node, request.target);
+            self.split.finished_copies.add(FinishedCopy { thread, source_inode, handle, bytes: copied });
             Err(LEFT_TO_THE_KERNEL)
         } else {
             self.files.drop_for_change(vec![node], &copied)
         }
+    }
+
+    /// If the kernel is repeating a [finished copy](crate::split::finished_copies), how many of this write's bytes that has stored.
+    pub(super) fn length_already_copied(&self, write: &Part) -> Option<usize> {
+        let FinishedCopy { thread, source_inode, bytes, .. } = self.split.finished_copies.find(write)?;
+        let find_source = move || {
+            let [source, ..] = caller::arguments(thread, libc::SYS_copy_file_range)?;
+            caller::position_in(thread, source as _, source_inode).map(drop)
+        };
+        let is_in_copy = self.inspections.run(write.header, find_source).is_some();
+        if !is_in_copy || write.bytes().end >= bytes.end {
+            self.split.finished_copies.forget(thread);
+        }
+        is_in_copy.then(|| (bytes.end.min(write.bytes().end) - write.transfer.offset) as usize)
     }
 }
 

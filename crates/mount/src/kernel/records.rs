@@ -31,6 +31,7 @@ pub const READ_AHEAD_SETTING: Kind = Kind(26);
 pub const SPLIT_CALL: Kind = Kind(50);
 pub const UNFINISHED_WRITE: Kind = Kind(57);
 pub const READ_ANSWER: Kind = Kind(58);
+pub const FINISHED_COPY: Kind = Kind(62);
 /// The remaining kinds are written only for a planned handover.
 pub const PAGE_COPIES: Kind = Kind(30);
 pub const WATCH: Kind = Kind(31);
