@@ -1,14 +1,16 @@
 # `stat` reports the present time while a host may be buffering a slice
 
-**Status:** open. **Kind:** wrong answer. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** wrong answer. **Area:** writes, locks and syncs.
 
 **How it showed.** Two hosts had written slices of one file. Two calls of `stat` on a third gave different times, although nobody had written in between.
 
 **Found by.** Reading the documents, which admit it, and then a test on a lab.
 
-**Cause.** Meta does not hear of writes under a range lease, so it [takes the file to be changing](buffered-slice-leaves-the-times-unchanged.md) for as long as one lasts.
+**Cause.** Meta does not hear of writes under a range lease, so it [took the file to be changing](buffered-slice-leaves-the-times-unchanged.md) for as long as one lasted.
 
-**Fix.** One was built, and is not included. A `stat` asked each holder for the time of its last write, and the times changed only if an answer was new. The test below then passed.
-But each `stat` and `open` of a checkpoint cost a query to every writer. And with those messages, none of the meta simulation's 1,000 seeds caught the planted bug `ReadIgnoresRangeLeases`, so the simulation must first be made to reach that bug more often.
+**Fix.** A `stat` asks the holders when they last wrote, and the times change only if an answer is new (`meta/src/volume/slice_times.rs`). A publication says so too.
+A holder that has not answered within a second is taken to have written, so that a dead writer holds up no `open` for its whole lease. A new leader sets the times once more.
 
-**Test.** `test_the_times_of_a_shared_file_stand_still_while_nobody_writes_it` in `testing/regressions/test_times_and_copies.py` is expected to fail.
+**Cost.** While slices are buffered, a `stat` or an `open` waits for one query to each of their writers. The calls that arrive during a round of queries share the next.
+
+**Test.** `test_the_times_of_a_shared_file_stand_still_while_nobody_writes_it` in `testing/regressions/test_times_and_copies.py`.

@@ -40,7 +40,6 @@ def test_an_overwrite_that_outlives_its_host_changes_the_files_times(lab: Lab) -
     expect(has_new_times or not is_changed, "the bytes have changed, and the times have not")
 
 
-@known_issue("stat-invents-the-times-of-a-sliced-file")
 def test_the_times_of_a_shared_file_stand_still_while_nobody_writes_it(lab: Lab) -> None:
     lab.up(mounts=3)
     *paths, watched = lab.paths("checkpoint")

@@ -551,7 +551,7 @@ impl Rig<'_> {
         let run = Run { indexes, generation: epoch.0, stripe: stripe() };
         let bound = Some(run).filter(|run| !run.indexes.is_empty()).into_iter().collect();
         let (returned, discarded) = (vec![leased], vec![]);
-        let publication = Publication { inode, epoch, returned, bound, discarded, size, gaps_end: 0 };
+        let publication = Publication { inode, epoch, returned, bound, discarded, size, gaps_end: 0, last_write: None };
         self.call(client, None, vec![], Operation::Publish(publication));
     }
 

@@ -267,7 +267,8 @@ impl Core {
         {
             return self.sync(inode, state).map(|()| None);
         }
-        Ok(state.owner.is_some().then_some((state.attributes.size, state.attributes.modified)))
+        let of_slices = state.shared.ranges.as_ref().map(|ranges| (0, ranges.last_write));
+        Ok(state.owner.is_some().then_some((state.attributes.size, state.attributes.modified)).or(of_slices))
     }
 
     /// Publishes the owner's size and new chunks at meta. The client stays the owner.

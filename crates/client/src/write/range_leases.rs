@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use catena_types::{Epoch, InodeId, Layout, Moment};
-use catena_wire::meta::Publication;
+use catena_wire::meta::{Publication, Timestamp};
 
 use super::behind::{Sends, WriteBehind};
 use super::dirty::{Dirty, Outgoing};
@@ -27,6 +27,7 @@ pub(crate) struct RangeLeases {
     /// When the first lease was granted since all were last returned.
     pub held_since: Option<Moment>,
     pub has_failed: bool,
+    pub(super) last_write: Timestamp,
 }
 
 /// What has been written to a leased chunk, as offsets in the file. Both are 0 until something has been.
@@ -39,7 +40,17 @@ pub(super) struct Written {
 impl RangeLeases {
     pub(super) fn new(epoch: Epoch) -> Self {
         let (chunks, outbox, sends, placed, publishing) = Default::default();
-        Self { epoch, chunks, outbox, sends, placed, publishing, held_since: None, has_failed: false }
+        Self {
+            epoch,
+            chunks,
+            outbox,
+            sends,
+            placed,
+            publishing,
+            held_since: None,
+            has_failed: false,
+            last_write: Timestamp::now(),
+        }
     }
 
     pub(super) fn write_behind(&mut self) -> WriteBehind<'_> {
@@ -63,6 +74,7 @@ impl RangeLeases {
 
     /// `size` is the published size, as far as this client knows it.
     pub(super) fn record_written(&mut self, piece: Piece, size: u64) {
+        self.last_write = Timestamp::now();
         let mut ends = self.chunks.range(piece.index.saturating_sub(1)..=piece.index).map(|(_, it)| it.end);
         let leaves_gap = piece.start() > size && ends.all(|end| piece.start() > end);
         let written = self.chunks.get_mut(&piece.index).expect("the chunk is leased");
@@ -99,7 +111,16 @@ impl RangeLeases {
             }
         }
         self.held_since.take_if(|_| self.chunks.is_empty());
-        Publication { inode, epoch: self.epoch, returned, bound, discarded, size, gaps_end }
+        Publication {
+            inode,
+            epoch: self.epoch,
+            returned,
+            bound,
+            discarded,
+            size,
+            gaps_end,
+            last_write: Some(self.last_write),
+        }
     }
 }
 

@@ -46,6 +46,7 @@ impl Volume {
             Operation::ReportSize { inode, query, size_and_time: status } => {
                 self.report(client, inode, query, status);
                 self.record_informed(inode, client, query);
+                self.report_last_write(inode, client, query, status.map(|(_, time)| time));
                 self.reply(ticket, Ok(Reply::Done));
             }
             Operation::ConfirmSize { inode, query, follows } => {

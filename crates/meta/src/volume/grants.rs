@@ -65,7 +65,7 @@ impl Volume {
         if want == Want::Status {
             self.recall_ranges_past_end(inode)?;
             self.await_failed_extension(inode)?;
-            self.touch_if_leased(inode, |volume, holder| !volume.tree.is_expired(holder));
+            self.cover_buffered_writes(inode, context.arrived)?;
         }
         let status = if want == Want::Status { self.owners_status(context, inode)? } else { None };
         let mode = match want {

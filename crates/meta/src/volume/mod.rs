@@ -60,6 +60,7 @@ mod quota;
 mod range_leases;
 mod room;
 mod sessions;
+mod slice_times;
 mod snapshots;
 mod stores;
 mod syncs;
@@ -223,6 +224,7 @@ pub struct Volume {
     /// For those that are in use beside an expired writer: when that writer loses its lease.
     unshare_at: BTreeMap<InodeId, Moment>,
     range_recalls: RangeRecalls,
+    slice_times: BTreeMap<InodeId, slice_times::SliceTimes>,
     backlogs: Backlogs,
     jobs: Jobs,
     /// Empty once the format level lets the tree hold them.
@@ -269,6 +271,7 @@ impl Volume {
             shared: BTreeMap::new(),
             unshare_at: BTreeMap::new(),
             range_recalls: RangeRecalls::default(),
+            slice_times: BTreeMap::new(),
             backlogs: Backlogs::default(),
             jobs: Jobs::default(),
             unstored_gap_ends: GapEnds::new(),
@@ -381,6 +384,7 @@ impl Volume {
         self.tick_followers();
         self.unshare_uncontended();
         self.range_recalls.forget_old(now.moment);
+        self.forget_old_slice_times();
         self.remind_of_orphans();
         self.remove_unused_inodes();
         self.tick_deletion();

@@ -117,7 +117,7 @@ impl Volume {
     /// Allowed while the holder's mode is recalled or the write epoch is tainted, because its writes have
     /// returned already.
     pub(super) fn publish(&mut self, client: ClientId, publication: &Publication) -> Result<(), Error> {
-        let &Publication { inode, epoch, ref returned, ref bound, ref discarded, size, gaps_end } =
+        let &Publication { inode, epoch, ref returned, ref bound, ref discarded, size, gaps_end, last_write } =
             publication;
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::SharedWrite(epoch)) {
             return Err(Error::Revoked);
@@ -131,7 +131,8 @@ impl Volume {
             self.record_gap(inode, gaps_end.min(size));
         }
         if !bound.is_empty() {
-            self.grow(inode, size);
+            self.update(inode, |record| record.size = record.size.max(size));
+            self.cover_write(inode, client, last_write);
         }
         self.cut_dropped_sizes(inode);
         Ok(())
@@ -204,14 +205,6 @@ impl Volume {
             if !self.tree.is_expired(holder) {
                 self.take_range(inode, holder, start..end);
             }
-        }
-    }
-
-    /// Sets the file's times to the present if one of these holders has a range lease, under which it may just have
-    /// written. The times are stored, so that they do not go back if the lease is returned unused or is lost.
-    pub(super) fn touch_if_leased(&mut self, inode: InodeId, counts: impl Fn(&Self, ClientId) -> bool) {
-        if self.tree.range_leases_in(inode, 0..u64::MAX).any(|(_, holder)| counts(self, holder)) {
-            self.grow(inode, 0);
         }
     }
 

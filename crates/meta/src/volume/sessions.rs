@@ -651,7 +651,9 @@ impl Volume {
             .extend(self.sessions.with_unknown_holds.contains(&client).then(|| self.settings.volume.root()));
         self.set_session_state(client, SessionState::Expired { orphans });
         for inode in held {
-            self.touch_if_leased(inode, |_, holder| holder == client);
+            if self.has_range_lease(inode, client) {
+                self.cover_write(inode, client, None);
+            }
             let may_have_stores = self.may_have_stores(inode, client);
             self.edit_hold(inode, client, |hold| hold.expire(may_have_stores));
             self.drop_from_execution(inode, client);

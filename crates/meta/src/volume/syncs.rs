@@ -204,7 +204,7 @@ impl Volume {
         }
     }
 
-    fn has_range_lease(&self, inode: InodeId, client: ClientId) -> bool {
+    pub(super) fn has_range_lease(&self, inode: InodeId, client: ClientId) -> bool {
         self.tree.range_leases_in(inode, 0..u64::MAX).any(|(_, holder)| holder == client)
     }
 

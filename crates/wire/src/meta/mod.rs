@@ -343,7 +343,7 @@ pub enum Operation {
         /// The serial of the notice.
         query: Serial,
         /// The size and modification time that the owner's own `stat` would give now, or `None` if the client has
-        /// nothing newer than meta has.
+        /// nothing newer than meta has. A holder of range leases gives a size of 0, and the time of its last write.
         size_and_time: Option<(u64, Timestamp)>,
     },
     /// Ends the session, giving up everything. Write leases that are still held count as abandoned.
@@ -938,6 +938,8 @@ pub struct Publication {
     pub size: u64,
     /// Where the highest write began that lay past the end of the file as the client knew it, or 0.
     pub gaps_end: u64,
+    /// When the client last wrote under any of its range leases on the file. Release 0.2.0 does not say.
+    pub last_write: Option<Timestamp>,
 }
 
 /// The answer to [`Operation::LeaseRange`].

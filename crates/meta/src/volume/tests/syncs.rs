@@ -369,7 +369,16 @@ fn ends_beside_a_busy_writer(rig: &mut Rig, call: Operation, files: &[InodeId], 
             let (bound, discarded, size, gaps_end) = Default::default();
             rig.send(
                 A,
-                Operation::Publish(Publication { inode, epoch, returned, bound, discarded, size, gaps_end }),
+                Operation::Publish(Publication {
+                    inode,
+                    epoch,
+                    returned,
+                    bound,
+                    discarded,
+                    size,
+                    gaps_end,
+                    last_write: None,
+                }),
             );
         }
         if step == 2 {

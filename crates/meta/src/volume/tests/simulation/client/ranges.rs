@@ -153,7 +153,8 @@ impl Client {
         let bound = place.map(|place| Run::single(index, place)).into_iter().collect();
         let (returned, discarded) = (Vec::from_iter(std::iter::once(index..index + 1)), Vec::new());
         let gaps_end = chunk.written.as_ref().map_or(0, |(bytes, _)| bytes.start);
-        let publication = Publication { inode, epoch, returned, bound, discarded, size, gaps_end };
+        let publication =
+            Publication { inode, epoch, returned, bound, discarded, size, gaps_end, last_write: None };
         self.call(vec![], Operation::Publish(publication));
     }
 
