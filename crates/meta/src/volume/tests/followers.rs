@@ -138,3 +138,20 @@ fn followers_hear_of_growth_that_nobody_announces() {
     rig.pass(4 * ANNOUNCEMENT_DUE);
     assert_eq!(rig.notices(B), []);
 }
+
+#[test]
+fn a_reader_of_a_new_size_waits_for_the_other_followers() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", CHUNK);
+    rig.info(B, Operation::FollowSize { inode });
+    rig.call(A, truncate(inode, 2 * CHUNK)).unwrap();
+    rig.notices(B);
+    rig.peer(B).behaviour = Behaviour::Manual;
+    let unconfirmed = |rig: &mut Rig| [B, C].map(|it| rig.info(it, acquire(inode, Want::Name)).unconfirmed_from);
+    assert_eq!(unconfirmed(&mut rig), [None, Some(CHUNK)]);
+    let [old, new] = [CHUNK, 3 * CHUNK].map(|size| rig.send(C, Operation::AwaitFollowers { inode, size }));
+    assert!(rig.answer(old).is_some() && rig.answer(new).is_none());
+    confirm(&mut rig, B, true);
+    assert!(rig.answer(new).is_some());
+    assert_eq!(unconfirmed(&mut rig), [None, None]);
+}

@@ -143,6 +143,11 @@ impl Client {
         }
     }
 
+    /// See [`Self::start`] for the actions.
+    pub fn prefer_slices(&mut self) {
+        self.weights = [4, 1, 0, 16, 0, 0, 1, 8, 8];
+    }
+
     pub fn is_at_rest(&self) -> bool {
         self.joined.is_some()
             && self.calls.is_empty()

@@ -60,6 +60,8 @@ enum Extra {
     Descriptors,
     /// With snapshots too.
     Doubts,
+    /// The clients mostly write and read, and truncate nothing.
+    Slices,
 }
 
 struct World {
@@ -362,6 +364,9 @@ impl World {
 
 fn run(seed: u64, extra: Extra) {
     let mut world = World::new(seed, extra);
+    if extra == Extra::Slices {
+        world.clients.iter_mut().for_each(Client::prefer_slices);
+    }
     (0..FAULTY_STEPS).for_each(|_| world.step());
     world.faulty = false;
     for _ in 0..MAX_CALM_STEPS {
@@ -404,6 +409,11 @@ fn no_chunk_with_old_or_later_bytes_passes_for_intact_after_a_rollback_or_a_rest
     run_seeds(150, Extra::Doubts);
 }
 
+#[test]
+fn no_answer_misses_a_write_under_a_range_lease() {
+    run_seeds(100, Extra::Slices);
+}
+
 fn run_seeds(default_count: u64, extra: Extra) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds: Vec<_> =
@@ -419,7 +429,8 @@ fn run_seeds(default_count: u64, extra: Extra) {
 #[test]
 fn some_seed_catches_each_planted_bug() {
     use catena_types::sabotage::Bug;
-    let usual = Bug::FOR_META_SIMULATION.iter().map(|&bug| (bug, Extra::Nothing));
+    let extra_for = |bug| if bug == Bug::ReadIgnoresRangeLeases { Extra::Slices } else { Extra::Nothing };
+    let usual = Bug::FOR_META_SIMULATION.iter().map(|&bug| (bug, extra_for(bug)));
     for (bug, extra) in usual.chain(Bug::FOR_DOUBTS.iter().map(|&bug| (bug, Extra::Doubts))) {
         let search = move || {
             bug.plant();
