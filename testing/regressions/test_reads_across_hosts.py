@@ -4,7 +4,7 @@ import os
 import signal
 
 import pytest
-from harness import PAGE, Lab, expect, freeze, in_thread, known_issue, summary, wait_until
+from harness import PAGE, Lab, expect, freeze, in_thread, summary
 from harness.reads import Reader
 
 

@@ -267,7 +267,8 @@ def test_an_upgrade_does_not_lose_a_slow_raise_of_the_remembered_size(lab):
     ours, theirs = os.open(here, os.O_RDONLY), os.open(there, os.O_WRONLY)
     with starved_after(lab, lambda: os.truncate(here, 0), locked=here):
         growing = in_thread(os.pwrite, theirs, b"new", 0)
-        assert eventually(lambda: os.fstat(theirs).st_size == 3, 60)
+        while in_thread(os.fstat, theirs).has_ended(2):
+            assert not growing.has_ended()  # Once the write has been made, fstat waits for the raise too.
         assert not growing.has_ended(1)
         remount = in_thread(lambda: lab.catena("remount", lab.path(0), check=False))
         remount.has_ended(3)

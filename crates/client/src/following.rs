@@ -12,15 +12,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_types::InodeId;
+use catena_types::{InodeId, Moment};
 use catena_wire::meta::{InodeInfo, Operation, Serial};
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
-use crate::{Client, Handle, Result};
+use crate::{Client, Error, Handle, Result, interrupt};
 
 /// How often a successor that has been told of a size looks for its mount's callback.
 const CALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A user can hold up her host's raise without limit, and each call that waits for it takes a thread. So only this many go on
+/// waiting once a dead follower would have expired.
+const MAX_HELD_UP: usize = 256;
+const MAX_WAIT_IN_A_CROWD: Duration = Duration::from_secs(20);
 
 pub(crate) type RaiseSize = dyn Fn(InodeId, &dyn Fn() -> Option<u64>) + Send + Sync;
 
@@ -50,6 +54,9 @@ pub(crate) struct Following {
     unconfirmed_from: Option<u64>,
     /// Growth past this size is by calls of this client that have yet to announce it.
     unannounced_from: u64,
+    /// Each call that waits for the followers has a copy. One at a time asks meta.
+    waiting_calls: Option<Arc<()>>,
+    is_asking: bool,
 }
 
 impl Following {
@@ -104,6 +111,10 @@ impl State {
         self.following.is_followed && (lease_generation != self.lease_generation || end > size)
     }
 
+    fn is_ahead_of_followers(&self, end: u64) -> bool {
+        self.has_unannounced(end) || self.has_unconfirmed(end)
+    }
+
     fn has_unannounced(&self, end: u64) -> bool {
         self.writable_opens > 0 && end > self.following.unannounced_from && self.must_announce(end)
     }
@@ -145,31 +156,33 @@ impl Client {
 
     /// Whether [`Self::await_followers`] has anything to wait for.
     pub fn may_be_ahead_of_followers(&self, inode: InodeId, end: u64) -> bool {
-        self.core.inodes.get(inode).is_some_and(|inode| {
-            let state = inode.state.lock();
-            state.has_unannounced(end) || state.has_unconfirmed(end)
-        })
+        self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().is_ahead_of_followers(end))
     }
 
     /// Call before a program is shown that the file reaches `end`. Returns once the other hosts' kernels know that it does.
     pub fn await_followers(&self, inode: InodeId, end: u64) -> Result<()> {
         let Some(inode) = self.core.inodes.get(inode) else { return Ok(()) };
         let state = &mut inode.state.lock();
-        if state.has_unannounced(end) {
-            self.core.announce_size(&inode, state, Some(end));
-            crate::interrupt::check()?;
+        if !state.is_ahead_of_followers(end) {
+            return Ok(());
         }
-        if state.has_unconfirmed(end) {
-            let (described, size) = (state.following.described, state.attributes.size.max(end));
-            let operation = Operation::AwaitFollowers { inode: inode.id, size };
-            match Guard::unlocked(state, || inode.session.call(operation)) {
-                // A leader of the previous release may have taken over.
-                Err(error) if !error.is_unsupported() => return Err(error),
-                _ if state.following.described != described => {}
-                _ => state.following.unconfirmed_from = Some(size),
+        let (mut began, waiting) = (Moment::now(), state.following.waiting_calls.get_or_insert_default().clone());
+        while state.following.is_asking && state.is_ahead_of_followers(end) {
+            if !inode.session.is_valid() {
+ began = Moment::now();
+ } else if Moment::now() - began > MAX_WAIT_IN_A_CROWD && Arc::strong_count(&waiting) > MAX_HELD_UP {
+                return Err(Error::io("another host has not raised the file's size; try again"));
             }
+            interrupt::wait(&inode.changed, state)?;
         }
-        Ok(())
+        if !state.is_ahead_of_followers(end) {
+            return Ok(());
+        }
+        state.following.is_asking = true;
+        let outcome = self.core.ask_about_followers(&inode, state, end);
+        state.following.is_asking = false;
+        inode.changed.notify_all();
+        outcome
     }
 
     /// Whether the lease under which the file's pages are read is about to be given up.
@@ -230,6 +243,24 @@ impl Client {
 }
 
 impl Core {
+    fn ask_about_followers(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, end: u64) -> Result<()> {
+        if state.has_unannounced(end) {
+            self.announce_size(inode, state, Some(end));
+            interrupt::check()?;
+        }
+        if state.has_unconfirmed(end) {
+            let (described, size) = (state.following.described, state.attributes.size.max(end));
+            let operation = Operation::AwaitFollowers { inode: inode.id, size };
+            match Guard::unlocked(state, || inode.session.call(operation)) {
+                // A leader of the previous release may have taken over.
+                Err(error) if !error.is_unsupported() => return Err(error),
+                _ if state.following.described != described => {}
+                _ => state.following.unconfirmed_from = Some(size),
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether meta was asked.
     fn confirm_following(&self, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<bool> {
         let has_no_other_writer =
