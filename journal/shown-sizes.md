@@ -26,6 +26,19 @@ The code is `mount/src/adapter/sizes/showing.rs`, `RememberedSize::may_miss` and
 
 Meta does not know of an owner's buffered growth, so a client also announces in the background for a call that was interrupted.
 
+## Showing a size to other hosts
+
+A size is published before the followers have it. So one host could read a record, and `sendfile` on another [could then end before it](bugs/growth-seen-on-one-host-is-missed-on-another.md), in 13 of 300 tries.
+
+| Option | Verdict |
+|---|---|
+| Raise the followers' sizes before the write takes effect | An append has no end until it is ordered, and any `stat` or page read lowers a size that is too large. |
+| Meta holds back every reply that has the new size | A follower needs such a reply to raise its own size. |
+| Every reader of a followed file announces, as a writer does | It costs a request for each lease, although the followers are nearly always current. Read-only hosts cannot announce. |
+| **Meta's reply says from which offset followers are behind, and the mount waits before it shows bytes past that** | Chosen. `AwaitFollowers` starts a round at once. One call for each file and host asks. |
+
+A page read holds a locked page, which a follower's raise can be waiting for. So it waits only while nothing wants its lease and its own kernel has no truncate to finish.
+
 ## Copies
 
 The kernel cuts a copy to its size before it asks, and takes no longer answer. So a copy that a write has overtaken can only end early, or fail.

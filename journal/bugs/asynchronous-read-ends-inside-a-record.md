@@ -14,7 +14,7 @@ Refusing such a read with `EINTR` was built first. It refused 199 reads in the s
 **What is left.** The mount cannot tell that a read was cut if the size is raised between the kernel's look at it and the first request, as while the buffer is paged in.
 `fuse_direct_IO` reads `i_size` once, and calls `iov_iter_truncate(iter, fuse_round_up(ff->fm->fc, i_size - offset))`. The requests are then those of a shorter read that began after the append, and `io_submit` has returned before the mount can look.
 To end that other read at the old size would be a false end of file.
-And if the racing call also replaces bytes before the old end, the read has the new bytes and the old length.
+Beside an overwrite, the read can have [the new bytes and the old length](cut-read-mixes-new-bytes-with-an-old-length.md).
 
 **Cost.** Such a read gives `EINTR` if a chunk ends between that size and the end of its requests.
 

@@ -10,7 +10,10 @@
 
 **Fix.** A mapping that cannot be written no longer causes that. Nor does a page that the copy has replaced whole, or has not touched: the mount has the stores written back, and the copy succeeds.
 
-**What remains.** A copy that begins or ends inside a page, if a target that is open with `O_RDWR` gets its first page within 128 KiB of there during the copy.
-Succeeding would let the kernel [discard stores](kernel-discards-a-store-after-a-copy-or-a-punch.md) to bytes that were never copied.
+A copy that begins or ends inside such a page must still be refused, or the kernel would [discard stores](kernel-discards-a-store-after-a-copy-or-a-punch.md) to bytes that were never copied.
+The mount now remembers that copy (`mount/src/split/finished_copies.rs`), and answers the kernel's writes without storing them again. It does so only while `/proc` shows their thread in a copy from the same source.
 
-**Test.** `test_a_copy_is_made_once_although_its_target_gets_a_page` in `testing/regressions/test_calls_beside_mappings.py`. Its case that ends inside the page is expected to fail.
+**What remains.** A signal ends the kernel's own copy with a short count, although the mount has stored more. The program's next call then writes those bytes again.
+
+**Test.** None shows what remains, because no test has placed a signal inside the kernel's repetition.
+`test_a_copy_is_made_once_although_its_target_gets_a_page` in `testing/regressions/test_calls_beside_mappings.py` covers the rest.

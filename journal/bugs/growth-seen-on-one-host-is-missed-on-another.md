@@ -1,16 +1,26 @@
 # A record that one host has read can still be past the end of the file on another
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** One host appended to a log that two others had open. The second host read the record with `pread`, before the append had returned.
 Only then did the third ask for it, and `sendfile`, `io_submit` and `copy_file_range` reported the end of the file in 13 of 300 tries, with no fault. `pread` never did, and nor did any call once the append had returned.
-A frozen serving process on the third host makes it last for seconds. Release 0.2.0 has the bug too.
+A frozen serving process on the third host makes it last for seconds. A growing `ftruncate` showed it too, with `splice` on one host and io_uring on another. Release 0.2.0 has the bug too.
 
 **Found by.** A check of recorded calls, on a lab.
 
-**Cause.** The kernel ends those calls at its remembered size without asking the mount. A new size is published before its followers have raised theirs, and only the writer waits for them.
+**Cause.** The kernel ends those calls at its remembered size without asking the mount. A new size is published before its followers have raised theirs, and only the writer waited for them.
 A read [raises the size on its own host](../shown-sizes.md), but on no other. A `stat` on the writer's host shows the size early in the same way.
 
-**Fix.** None has been built. A read or a `stat` that shows a new size could wait until every follower has it, as the writer does.
+**Fix.** A read, a `stat` or an `lseek` that shows a new size [waits until the other followers have it](../shown-sizes.md#showing-a-size-to-other-hosts), as the writer does.
 
-**Test.** `test_a_record_that_one_host_has_read_is_inside_the_file_on_another` in `testing/regressions/test_reads_across_hosts.py` is expected to fail.
+**What is left.** Three readers can still be ahead of a kernel, until the writer's call returns:
+
+- A page read, for a mapping or `sendfile`, stops waiting if another host wants its lease, or if its own host's truncate or punch may need its page. The followers may be waiting for either.
+- The Python package's own reads do not wait.
+- Nobody waits for the host that owns the file. Its kernel gets the size when its own write is answered, or at its next read.
+
+**Cost.** While followers are behind, such a call takes one more request to meta and a round of notices. If a follower has died, it waits up to 11 s, and so does an `open`. Reads of older bytes do not wait,
+unless one write has both replaced bytes and extended the file.
+
+**Test.** `test_a_record_that_one_host_has_read_is_inside_the_file_on_another` in `testing/regressions/test_reads_across_hosts.py`. Its case with an overwrite is expected to fail.
+`a_reader_of_a_new_size_waits_for_the_other_followers` in `crates/meta/src/volume/tests/followers.rs`.

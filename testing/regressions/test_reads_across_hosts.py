@@ -4,14 +4,21 @@ import os
 import signal
 
 import pytest
-from harness import PAGE, Lab, expect, freeze, in_thread, summary
+from harness import PAGE, Lab, expect, freeze, in_thread, known_issue, summary
 from harness.reads import Reader
 
 
 @pytest.mark.parametrize(
-    ("way", "host"), [("pread", 2), ("sendfile", 2), ("fstat", 2), ("lseek", 2), ("pread", 0), ("fstat", 0)]
+    ("way", "host", "is_overwritten"),
+    [
+        *((way, 2, False) for way in ("pread", "sendfile", "fstat", "lseek")),
+        *((way, 0, False) for way in ("pread", "fstat")),
+        pytest.param("sendfile", 2, True, marks=known_issue("growth-seen-on-one-host-is-missed-on-another")),
+    ],
 )
-def test_a_record_that_one_host_has_read_is_inside_the_file_on_another(lab: Lab, way: str, host: int) -> None:
+def test_a_record_that_one_host_has_read_is_inside_the_file_on_another(
+    lab: Lab, way: str, host: int, is_overwritten: bool
+) -> None:
     """Host 0 appends the record."""
 
     def sees_record() -> bool:
@@ -26,14 +33,18 @@ def test_a_record_that_one_host_has_read_is_inside_the_file_on_another(lab: Lab,
             pass
         return second.read("sendfile", PAGE, PAGE)
 
-    lab.up(mounts=3)
+    lab.up(mounts=4)
     paths, record = lab.paths("log"), b"r" * PAGE
     log = os.open(paths[0], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     os.write(log, bytes(PAGE))  # The readers then get no lease, for which the next append would wait.
     first, second = Reader(paths[host]), Reader(paths[1])
+    overwriter = os.open(paths[3], os.O_WRONLY)
     freeze(lab.pid("mount-1"))
     append, reads = in_thread(os.write, log, record), in_thread(read_after_the_first)
-    reads.outcome(5)  # Either read may wait for the frozen mount.
+    reads.outcome(2)  # Either read may wait for the frozen mount.
+    if is_overwritten:
+        in_thread(os.pwrite, overwriter, b"o", 0)
+    reads.outcome(4)
     lab.signal(signal.SIGCONT, "mount-1")
     later = reads.result()
     assert append.result() == PAGE

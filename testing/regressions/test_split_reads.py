@@ -143,9 +143,11 @@ def test_an_asynchronous_read_beside_an_append_ends_between_records(lab: Lab, de
     )
 
 
-@pytest.mark.parametrize("calls", [1, pytest.param(2, marks=known_issue("cut-read-mixes-new-bytes-with-an-old-length"))])
+@pytest.mark.parametrize(
+    "calls", [1, pytest.param(2, marks=known_issue("cut-read-mixes-new-bytes-with-an-old-length"))]
+)
 def test_an_asynchronous_read_has_no_newer_bytes_than_its_length(lab: Lab, calls: int) -> None:
-    """Another host extends the file and overwrites it, in one call or in two, after the receipt of the read's first part."""
+    """Another host extends the file and overwrites it, in one call or two, while the read is held up."""
     up(lab, length := 8 * MIB, mounts=3)
     (here, there, _), size, read_vector = lab.paths("file"), 1_300_000, 7
     write_file(there, b"o" * size)

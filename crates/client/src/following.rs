@@ -166,11 +166,13 @@ impl Client {
         if !state.is_ahead_of_followers(end) {
             return Ok(());
         }
-        let (mut began, waiting) = (Moment::now(), state.following.waiting_calls.get_or_insert_default().clone());
+        let (mut began, waiting) =
+            (Moment::now(), state.following.waiting_calls.get_or_insert_default().clone());
         while state.following.is_asking && state.is_ahead_of_followers(end) {
             if !inode.session.is_valid() {
- began = Moment::now();
- } else if Moment::now() - began > MAX_WAIT_IN_A_CROWD && Arc::strong_count(&waiting) > MAX_HELD_UP {
+                began = Moment::now();
+            } else if Moment::now() - began > MAX_WAIT_IN_A_CROWD && Arc::strong_count(&waiting) > MAX_HELD_UP
+            {
                 return Err(Error::io("another host has not raised the file's size; try again"));
             }
             interrupt::wait(&inode.changed, state)?;
@@ -243,7 +245,12 @@ impl Client {
 }
 
 impl Core {
-    fn ask_about_followers(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, end: u64) -> Result<()> {
+    fn ask_about_followers(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        state: &mut Guard<'_>,
+        end: u64,
+    ) -> Result<()> {
         if state.has_unannounced(end) {
             self.announce_size(inode, state, Some(end));
             interrupt::check()?;

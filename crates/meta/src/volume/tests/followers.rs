@@ -147,7 +147,8 @@ fn a_reader_of_a_new_size_waits_for_the_other_followers() {
     rig.call(A, truncate(inode, 2 * CHUNK)).unwrap();
     rig.notices(B);
     rig.peer(B).behaviour = Behaviour::Manual;
-    let unconfirmed = |rig: &mut Rig| [B, C].map(|it| rig.info(it, acquire(inode, Want::Name)).unconfirmed_from);
+    let unconfirmed =
+        |rig: &mut Rig| [B, C].map(|it| rig.info(it, acquire(inode, Want::Name)).unconfirmed_from);
     assert_eq!(unconfirmed(&mut rig), [None, Some(CHUNK)]);
     let [old, new] = [CHUNK, 3 * CHUNK].map(|size| rig.send(C, Operation::AwaitFollowers { inode, size }));
     assert!(rig.answer(old).is_some() && rig.answer(new).is_none());
