@@ -2,12 +2,11 @@
 
 import os
 
-from harness import CHUNK, attempt, expect, known_issue, read_file, summary, write_file
+from harness import CHUNK, attempt, expect, read_file, summary, write_file
 from harness.index import SECTOR, IndexFile, stop_with_an_empty_log, write_many_chunks
 from harness.lab import Lab
 
 
-@known_issue("logged-write-prevents-a-salvage")
 def test_a_last_copy_serves_other_chains_although_its_log_changes_a_damaged_page(lab: Lab) -> None:
     lab.up(servers=1, cache_mib=0)
     write_many_chunks(lab.path(0, "many"), 1000, b"x")

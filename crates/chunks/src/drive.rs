@@ -325,7 +325,7 @@ impl Drive {
 
     /// Whether some of the chain's records may be in those pages, so that listing its chunks could stop the drive.
     pub fn lacks_records_of(&self, chain: ChainId) -> bool {
-        self.damaged_chains().iter().any(|&(first, last)| (first..=last).contains(&chain))
+        self.engine.index.known_pages.may_lack(chain)
     }
 
     /// The first and the last of each run of such chains.

@@ -19,7 +19,7 @@ use crate::disk::PAGE_BYTES;
 use crate::disk::data::{Data, FILE_STRIDE, WriteMode};
 use crate::disk::directory::{Directory, INDEX_FILE, LOG_FILE};
 use crate::disk::runs::Run;
-use crate::disk::space::Space;
+use crate::disk::space::{GRAIN_BYTES, Space};
 use crate::index::{Index, KnownPages};
 use crate::log::inline::{self, BatchData, PendingInline};
 use crate::log::watermark::Watermark;
@@ -85,26 +85,35 @@ impl Engine {
     ) -> Result<Self> {
         // A killed process may have left names that are visible but not yet durable.
         directory.sync()?;
+        let (data, is_salvaged) = (Data::open(&directory, options)?, known_pages.is_partial);
         let index = Index::open(directory.open(INDEX_FILE)?, index_cache_bytes, known_pages)?;
-        let summary = index.summary()?;
-        let log = Log::open(&directory, summary.log_pages, index.log_secret()?)?;
-        let Replay { changes, pieces, end } = log.replay(summary.checkpointed)?;
-        let data = Data::open(&directory, options)?;
-        if end != summary.checkpointed {
-            data.restore(&inline::still_used(pieces, &changes))?;
-            index.checkpoint(&changes, end)?;
-        }
+        let Replayed { index, log, start, end, is_frozen } = match replay(&directory, &data, index, false) {
+            Err(error) if is_salvaged => {
+                tracing::warn!(%error, "the log cannot be moved into the damaged index, so the drive takes no more data");
+                replay(
+                    &directory,
+                    &data,
+                    Index::open_frozen(directory.open(INDEX_FILE)?, index_cache_bytes)?,
+                    true,
+                )?
+            }
+            replayed => replayed?,
+        };
         let newest = NewestFile::open(&directory)?;
         newest.save(&index)?;
         let capacity = options.capacity_bytes.unwrap_or(directory.file_system_space()?.0);
-        let start = if index.is_behind() { summary.checkpointed } else { end };
+        let space = if is_frozen {
+            all_space_as_used(&data, capacity)?
+        } else {
+            load_space(&index, &data, capacity)?
+        };
         let stored_pages = directory.open(LOG_FILE)?.stored_bytes()? / PAGE_BYTES as u64;
         let allocated_log_pages =
             if options.preallocate { stored_pages.min(log.pages()) } else { log.pages() };
         Ok(Self {
             allocated_log_pages: allocated_log_pages.into(),
             catalog: Catalog::new(index.summary()?, index.volume_bytes()?, index.staged()?).into(),
-            space: load_space(&index, &data, capacity)?.into(),
+            space: space.into(),
             data,
             index,
             pending_inline: PendingInline::new(log.change_limit_bytes() / 2).into(),
@@ -332,6 +341,44 @@ impl Engine {
         self.uncheckpointed.lock().start = checkpointed;
         Ok(())
     }
+}
+
+/// An index that has taken in its log. The log must keep its part from `start` to `end`.
+struct Replayed {
+    index: Index,
+    log: Log,
+    start: Position,
+    end: Position,
+    is_frozen: bool,
+}
+
+fn replay(directory: &Directory, data: &Data, mut index: Index, is_frozen: bool) -> Result<Replayed> {
+    let summary = index.summary()?;
+    let log = Log::open(directory, summary.log_pages, index.log_secret()?)?;
+    let Replay { changes, pieces, end } = log.replay(summary.checkpointed)?;
+    if end != summary.checkpointed {
+        data.restore(&inline::still_used(pieces, &changes))?;
+    }
+    if is_frozen {
+        index.checkpoint_intact_chains(changes, end)?;
+    } else if end != summary.checkpointed {
+        index.checkpoint(&changes, end)?;
+    }
+    // A staged chunk's committed record may be on a damaged page.
+    index.staged()?;
+    let start = if index.is_behind() { summary.checkpointed } else { end };
+    Ok(Replayed { index, log, start, end, is_frozen })
+}
+
+/// A frozen index does not know which space the log's changes have taken, so none may be reused or given back.
+fn all_space_as_used(data: &Data, capacity: u64) -> Result<Space> {
+    let mut space = Space::new(capacity);
+    for (file, length) in data.file_lengths()? {
+        let start = file * FILE_STRIDE;
+        space.load(Some(start..start + length.next_multiple_of(GRAIN_BYTES)), |_| 0);
+    }
+    space.load(None, |_| 0);
+    Ok(space)
 }
 
 fn load_space(index: &Index, data: &Data, capacity: u64) -> Result<Space> {

@@ -55,6 +55,10 @@ impl KnownPages {
         Self { is_partial: true, ..Self::default() }
     }
 
+    pub fn may_lack(&self, chain: ChainId) -> bool {
+        self.damaged_chains.iter().any(|&(first, last)| (first..=last).contains(&chain))
+    }
+
     /// Whether the sector must have contents, so that zeros there are damage. The first holds the tree's header.
     pub fn covers(&self, sector: u64) -> bool {
         sector == 0 || self.sums.lock().get((sector / PAGE_SECTORS) as usize).is_some_and(|&sum| sum != 0)

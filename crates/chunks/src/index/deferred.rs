@@ -31,6 +31,8 @@ pub enum FileChange {
 pub struct DeferringFile {
     pub file: DiskFile,
     is_behind: AtomicBool,
+    /// The file never catches up.
+    is_frozen: bool,
     deferred: Mutex<Deferred>,
 }
 
@@ -43,7 +45,11 @@ struct Deferred {
 
 impl DeferringFile {
     pub fn new(file: DiskFile) -> Self {
-        Self { file, is_behind: false.into(), deferred: Mutex::default() }
+        Self { file, is_behind: false.into(), is_frozen: false, deferred: Mutex::default() }
+    }
+
+    pub fn frozen(file: DiskFile) -> Self {
+        Self { is_behind: true.into(), is_frozen: true, ..Self::new(file) }
     }
 
     pub fn is_behind(&self) -> bool {
@@ -79,6 +85,9 @@ impl DeferringFile {
 
     /// Applies as much of the queue as there is room for, and returns whether that was all.
     pub fn catch_up(&self) -> io::Result<bool> {
+        if self.is_frozen {
+            return Ok(false);
+        }
         let mut deferred = self.deferred.lock();
         while let Some(change) = deferred.queue.front() {
             if !self.apply(change)? {

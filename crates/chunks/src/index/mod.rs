@@ -14,6 +14,7 @@ mod deferred;
 mod digests;
 mod salvage;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -72,6 +73,8 @@ pub struct Index {
     length: Arc<AtomicU64>,
     failure: Arc<OnceLock<Error>>,
     pub known_pages: Arc<KnownPages>,
+    /// The chains whose logged changes could not be applied. None of their records may be read.
+    outdated: BTreeSet<ChainId>,
 }
 
 impl Index {
@@ -82,7 +85,7 @@ impl Index {
             volume_bytes: Some(VolumeBytes::default()),
             ..Summary::default()
         };
-        let index = Self::attach(file, 0, Arc::default())?;
+        let index = Self::attach(DeferringFile::new(file), 0, Arc::default())?;
         index.transact(summary, |transaction, summary, digests| {
             apply(transaction, summary, digests, &[])?;
             digests.build_some()
@@ -125,7 +128,18 @@ impl Index {
 
     pub fn open(file: DiskFile, cache_bytes: usize, known_pages: Arc<KnownPages>) -> Result<Self> {
         Self::prepare(&file)?;
-        Self::attach(file, cache_bytes, known_pages)
+        Self::attach(DeferringFile::new(file), cache_bytes, known_pages)
+    }
+
+    /// Salvages the index, and keeps every change to it in memory. It is always [behind](Self::is_behind), so the log keeps
+    /// all that it has.
+    pub fn open_frozen(file: DiskFile, cache_bytes: usize) -> Result<Self> {
+        let known_pages = Self::salvage(&file)?;
+        let index = Self::attach(DeferringFile::frozen(file), cache_bytes, known_pages)?;
+        if index.summary()?.log_secret == 0 {
+            return Err(Error::Damaged("the index cannot store the log's secret".into()));
+        }
+        Ok(index)
     }
 
     fn prepare(file: &DiskFile) -> Result<()> {
@@ -136,13 +150,13 @@ impl Index {
         Ok(file.sync()?)
     }
 
-    fn attach(file: DiskFile, cache_bytes: usize, known_pages: Arc<KnownPages>) -> Result<Self> {
-        let (failure, length) = (Arc::default(), Arc::new(AtomicU64::new(file.length()?)));
-        let file = Arc::new(DeferringFile::new(file));
+    fn attach(file: DeferringFile, cache_bytes: usize, known_pages: Arc<KnownPages>) -> Result<Self> {
+        let (failure, length) = (Arc::default(), Arc::new(AtomicU64::new(file.file.length()?)));
+        let file = Arc::new(file);
         let storage =
             ChecksummedFile::new(file.clone(), Arc::clone(&failure), length.clone(), known_pages.clone());
         let tree = Database::builder().set_cache_size(cache_bytes).create_with_backend(storage)?;
-        Ok(Self { tree, file, length, failure, known_pages })
+        Ok(Self { tree, file, length, failure, known_pages, outdated: BTreeSet::new() })
     }
 
     /// What the index takes in the file system. The file is sparse, so its length says little.
@@ -215,7 +229,7 @@ impl Index {
         limit: usize,
         uncheckpointed: &[(ChunkId, Option<Version>)],
     ) -> Result<Vec<RangeDigest>> {
-        let transaction = self.tree.begin_read()?;
+        let transaction = self.begin_reading(chain)?;
         digests::read(
             &transaction,
             checkpointed_position(&transaction)?,
@@ -242,12 +256,21 @@ impl Index {
         transaction.commit().unwrap();
     }
 
+    fn begin_reading(&self, chain: ChainId) -> Result<ReadTransaction> {
+        if self.outdated.contains(&chain) {
+            return Err(Error::Damaged(format!(
+                "the log changes a damaged part of the index, in chain {chain}"
+            )));
+        }
+        Ok(self.tree.begin_read()?)
+    }
+
     pub fn committed(&self, key: Key) -> Result<Option<Arc<Record>>> {
-        get(&self.tree.begin_read()?.open_table(COMMITTED)?, key)
+        get(&self.begin_reading(key.0)?.open_table(COMMITTED)?, key)
     }
 
     pub fn state(&self, key: Key) -> Result<Option<ChunkState>> {
-        get_state(&self.tree.begin_read()?.open_table(COMMITTED)?, key)
+        get_state(&self.begin_reading(key.0)?.open_table(COMMITTED)?, key)
     }
 
     pub fn list(
@@ -256,7 +279,7 @@ impl Index {
         after: Option<ChunkId>,
         limit: usize,
     ) -> Result<Vec<(ChunkId, ChunkState)>> {
-        let table = self.tree.begin_read()?.open_table(COMMITTED)?;
+        let table = self.begin_reading(chain)?.open_table(COMMITTED)?;
         let (start, end) = chain_range(chain, after);
         let rows = table.range((start.map(stored), end.map(stored)))?.take(limit);
         rows.map(|row| {
@@ -268,13 +291,19 @@ impl Index {
 
     /// Every chunk that has a staged version.
     pub fn staged(&self) -> Result<Vec<(Key, Entry)>> {
+        let current = self.staged_records()?.into_iter().filter(|(key, _)| !self.outdated.contains(&key.0));
+        current
+            .map(|(key, record)| Ok((key, Entry { committed: self.committed(key)?, staged: Some(record) })))
+            .collect()
+    }
+
+    fn staged_records(&self) -> Result<Vec<(Key, Arc<Record>)>> {
         let table = self.tree.begin_read()?.open_table(STAGED)?;
-        let entries = table.iter()?.map(|row| {
+        let records = table.iter()?.map(|row| {
             let (key, record) = row?;
-            let key = key_of(key.value());
-            Ok((key, Entry { committed: self.committed(key)?, staged: Some(decode_row(record.value())?) }))
+            Ok((key_of(key.value()), decode_row(record.value())?))
         });
-        entries.collect()
+        records.collect()
     }
 
     pub fn for_each_used(&self, mut visit: impl FnMut(Run) -> Result<()>) -> Result<()> {
@@ -290,6 +319,25 @@ impl Index {
         self.transact(self.summary()?, |transaction, summary, digests| {
             summary.checkpointed = end;
             apply(transaction, summary, digests, changes)
+        })
+    }
+
+    /// As [`Self::checkpoint`], for a [frozen](Self::open_frozen) index. It leaves out the chains that have damaged pages, and
+    /// does not keep track of the used space. The totals still show how far those chains had come.
+    pub fn checkpoint_intact_chains(&mut self, changes: Vec<(Key, Change)>, end: Position) -> Result<()> {
+        let staged = self.staged_records()?.into_iter().map(|((chain, _), _)| chain);
+        let changed = changes.iter().map(|&((chain, _), _)| chain).chain(staged);
+        self.outdated = changed.filter(|&chain| self.known_pages.may_lack(chain)).collect();
+        let (left_out, intact): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|(key, _)| self.outdated.contains(&key.0));
+        self.transact(self.summary()?, |transaction, summary, digests| {
+            summary.checkpointed = end;
+            for ((chain, _), change) in left_out {
+                summary.staged_versions.account(chain, &change);
+                let staged = Entry::default().after(&change).records().next().cloned();
+                summary.inventory.account(chain, &Entry::default(), &Entry { committed: None, staged });
+            }
+            apply_to_records(transaction, summary, digests, &intact).map(drop)
         })
     }
 
@@ -314,15 +362,31 @@ fn checkpointed_position(transaction: &ReadTransaction) -> Result<Position> {
     summary.unwrap_or_else(|| Err(Error::Damaged("the index has no summary".into())))
 }
 
-/// Goes through the changes in memory first, so that the tree sees only the outcome for each chunk.
 fn apply(
+    transaction: &WriteTransaction,
+    summary: &mut Summary,
+    digests: &mut Digests<'_>,
+    changes: &[(Key, Change)],
+) -> Result<()> {
+    let outcomes = apply_to_records(transaction, summary, digests, changes)?;
+    let mut used = transaction.open_table(USED)?;
+    // What one chunk freed another may have taken, so all freeing comes first.
+    let mut freed = outcomes.values().flat_map(|(before, after)| before.runs_beyond(after));
+    freed.try_for_each(|run| mark_free(&mut used, run))?;
+    let mut taken = outcomes.values().flat_map(|(before, after)| after.runs_beyond(before));
+    taken.try_for_each(|run| mark_used(&mut used, run))
+}
+
+/// Goes through the changes in memory first, so that the tree sees only the outcome for each chunk. Returns each chunk's entry
+/// before and after.
+fn apply_to_records(
     transaction: &WriteTransaction,
     Summary { inventory, volume_bytes, staged_versions, .. }: &mut Summary,
     digests: &mut Digests<'_>,
     changes: &[(Key, Change)],
-) -> Result<()> {
+) -> Result<BTreeMap<Key, (Entry, Entry)>> {
     let (mut committed, mut staged) = (transaction.open_table(COMMITTED)?, transaction.open_table(STAGED)?);
-    let mut outcomes = std::collections::BTreeMap::<Key, (Entry, Entry)>::new();
+    let mut outcomes = BTreeMap::<Key, (Entry, Entry)>::new();
     for &(key, ref change) in changes {
         staged_versions.account(key.0, change);
         if matches!(change, Change::ForgetChain) {
@@ -341,18 +405,14 @@ fn apply(
         volume_bytes.iter_mut().for_each(|totals| totals.account(key, &before, &after));
         outcomes.insert(key, (first, after));
     }
-    let mut used = transaction.open_table(USED)?;
-    // What one chunk freed another may have taken, so all freeing comes first.
     for (&key, (before, after)) in &outcomes {
         put(&mut committed, key, &before.committed, &after.committed)?;
         let versions =
             [before, after].map(|entry| entry.committed.as_ref().map(|record| record.state.version));
         digests.update(&committed, key, versions)?;
         put(&mut staged, key, &before.staged, &after.staged)?;
-        before.runs_beyond(after).into_iter().try_for_each(|run| mark_free(&mut used, run))?;
     }
-    let mut taken = outcomes.values().flat_map(|(before, after)| after.runs_beyond(before));
-    taken.try_for_each(|run| mark_used(&mut used, run))
+    Ok(outcomes)
 }
 
 fn get(table: &impl ReadableTable<StoredKey, &'static [u8]>, key: Key) -> Result<Option<Arc<Record>>> {
