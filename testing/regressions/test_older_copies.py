@@ -15,7 +15,6 @@ from harness import (
     eventually,
     expect,
     in_process,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -91,7 +90,6 @@ def test_a_synced_overwrite_that_an_older_copy_lacks_gives_an_error_until_it_is_
     lab.admin("fsck")
 
 
-@known_issue("truncated-file-is-needlessly-in-doubt")
 def test_a_file_that_was_truncated_before_the_loss_is_not_in_doubt(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")

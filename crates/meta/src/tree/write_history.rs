@@ -12,7 +12,7 @@ use catena_types::{ChunkId, Epoch, InodeId};
 use serde::{Deserialize, Serialize};
 
 use super::views::View;
-use super::{Change, Inode, Snapshot, Tree};
+use super::{Change, Inode, Snapshot, Taint, Tree, WriteEpoch};
 
 /// Later than every revision: a write may be in progress.
 pub const NOW: u64 = u64::MAX;
@@ -108,12 +108,23 @@ impl Tree {
             self.milestones(inode).iter().find(|it| it.epoch >= as_of || it.frozen_below > generation);
         match (milestone, self.inodes.get(&inode)) {
             (Some(milestone), _) => Some(milestone.last_write),
-            _ if self.write_epochs.contains_key(&inode) && !Bug::OpenEpochUndoubted.is_on() => None,
+            _ if self.write_epochs.contains_key(&inode)
+                && !self.only_awaits_a_trim(inode)
+                && !Bug::OpenEpochUndoubted.is_on() =>
+            {
+                None
+            }
             (None, Some(file)) => Some(file.last_write),
             // It was written after its last milestone, and an earlier release saved none at its removal.
             (None, None) if !self.milestones(inode).is_empty() => None,
             (None, None) => self.layouts_using(inode).next().map(|_| LastWrite::default()),
         }
+    }
+
+    /// Whether the file has a write epoch only for its dirty tail. Nobody has been granted that epoch.
+    pub fn only_awaits_a_trim(&self, inode: InodeId) -> bool {
+        self.write_epochs.get(&inode)
+            == Some(&WriteEpoch { taint: Taint::DirtyTail, ..WriteEpoch::default() })
     }
 
     /// Whether the file was dense when its snapshot was taken.

@@ -305,6 +305,7 @@ impl Volume {
     }
 
     fn start(&mut self, inode: InodeId, epoch: Epoch, work: Work, running: Running) {
+        self.record_end_of_rest(inode);
         // Only its trim shows whether a proposal's chunk exists.
         let blocks_readers =
             self.tree.taint(inode) == Taint::Suspect && !self.tree.proposals.contains_key(&inode);

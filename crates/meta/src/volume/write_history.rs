@@ -21,6 +21,7 @@ impl Volume {
             Change::WriteEpoch { inode, write_epoch } if self.tree.inodes.contains_key(&inode) => {
                 match (self.tree.write_epochs.contains_key(&inode), write_epoch) {
                     (false, Some(_)) => self.record_beginning(inode),
+                    (true, Some(_)) if !self.jobs.is_busy(inode) => self.record_end_of_rest(inode),
                     (true, None) if !Bug::LastWriteUnrecorded.is_on() => self.record_end(inode),
                     _ => {}
                 }
@@ -62,9 +63,20 @@ impl Volume {
         }
     }
 
-    fn record_beginning(&mut self, inode: InodeId) {
+    /// Call it before a job or a writer may touch the file's chunks. A file that only awaits a trim is not written until then.
+    pub(super) fn record_end_of_rest(&mut self, inode: InodeId) {
+        if self.tree.writes_recorded_from.is_some() && self.tree.only_awaits_a_trim(inode) {
+            self.save_milestone(inode);
+        }
+    }
+
+    fn save_milestone(&mut self, inode: InodeId) {
         let milestone = self.tree.milestone_before_write(inode, self.latest_epoch());
         milestone.into_iter().for_each(|change| self.change(change));
+    }
+
+    fn record_beginning(&mut self, inode: InodeId) {
+        self.save_milestone(inode);
         let file = &self.tree.inodes[&inode];
         if file.record.size == 0 {
             let pattern = if file.layout.is_empty() { WritePattern::AppendOnly } else { WritePattern::Dense };
