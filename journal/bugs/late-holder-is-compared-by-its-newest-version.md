@@ -1,6 +1,6 @@
 # A drive that returns after `catena trust` can be overwritten with a write that only it has
 
-**Status:** partly fixed. **Kind:** lost data. **Area:** drives and chains.
+**Status:** fixed. **Kind:** lost data. **Area:** drives and chains.
 
 **How it showed.** Two drives lose a write in a power cut, but keep a later write to another chunk, which had overtaken it. An operator wrongly says that they are current. The third drive returns, and is refilled from them with no alert.
 
@@ -13,11 +13,12 @@
 That needs a chain which has not been written since, and members remember their runs for only two chain versions. So at format level 6 the manager stores which versions a trusted chain had skipped, and drives report which versions they have yet to commit.
 A drive that returns with a skipped version committed proves the loss. The chain raises `DATA LOSS`, its files are in doubt, and the copy is kept for `catena lost-writes`.
 
+A drive records its commits late, so a write that it has only staged may have been acknowledged too. If the chain resumed on an operator's word, and has been written since, that copy is kept as well.
+The status warns that writes may have been lost, and `catena lost-writes` merges or discards the copy. No file is put in doubt, because the operator has vouched for the other drives.
+A chain that resumed from a drive with proof of having lost nothing still overwrites such a copy.
+
 **Cost.** The chain pauses for the comparison. The manager stores one more record for a trusted chain that has skipped a version, and a drive's inventory lists its writes in flight.
 A write that was refused for lack of space looks committed, and could raise the alert needlessly.
+Every power cut under load leaves staged writes. So if a drive returns after `catena trust`, some chains need a spare, or are short of a copy until the operator decides.
 
-**Still open.** If the drive has only staged the write, and the chain has been written since, the drive is overwritten with a warning that writes may have been lost. A drive records its commits late, so the write may have been acknowledged.
-Every power cut under load leaves staged writes that were never acknowledged, so keeping those copies would leave many chains short of one until an operator decides.
-
-**Test.** `a_late_holder_with_a_write_that_was_overtaken_is_compared_before_it_is_overwritten` and `a_late_holder_that_has_committed_an_overtaken_write_is_kept_after_the_members_have_forgotten_the_gap` in `crates/manager/src/planner/tests/outages.rs`.
-`a_late_holder_with_an_overtaken_write_is_kept_although_the_chain_has_been_written` shows what is left.
+**Test.** The three tests whose names begin `a_late_holder` in `crates/manager/src/planner/tests/outages.rs`.

@@ -11,12 +11,11 @@ Later the chain resumed from that head, and the other members returned. The file
 
 **Fix.** A missing member that returns with proof that it has lost nothing replaces the older copies, and is not merged with them (`superseding_copy` in `manager/src/planner/rollbacks.rs`). They are refilled from it.
 
-We rejected two other fixes by reasoning. Dropping the orphans at the trust loses acknowledged writes, because a drive records its commits late.
-Letting a later fence outrank the orphan is wrong when it is the fence's drive that has lost a write, and would discard that write's only copy.
+If that member has rebooted, or the chain has been written since, it must be merged. At format level 6 it then joins as a [prevailing joiner](../prevailing-joiners.md), and refuses a version that is older than its own fence on the file.
 
-**Cost.** Until a second missing member returns, or the wait for it ends, the chain has one member and takes no writes.
+**Cost.** Until a second missing member returns, or the wait for it ends, the chain has one member and takes no writes. A chain has one more kind of joiner, and a replica one more note.
 
-**Still open.** The copies are still merged by version if the chain has resumed writing since the trust, or if every returning member has been through a reboot. The dropped write then lands.
-A fix must tell each replica which copy to believe for the versions before the rollback, and a chain's stored form has no room for that.
+**Still open.** The write still lands if the file was fenced again after the trust, and the merge starts over after that fence has been copied. The joiner then no longer has its own fence. This was found by reading, and has not been seen on a lab.
 
-**Test.** `test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands` in `testing/regressions/test_changes_in_doubt.py`. Its case with a power cut is expected to fail.
+**Test.** `test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands` in `testing/regressions/test_changes_in_doubt.py`, and
+`a_prevailing_joiner_refuses_only_a_write_that_its_own_fence_has_ruled_out` in `crates/chain/tests/scenarios/main.rs`. The test after it is expected to fail.

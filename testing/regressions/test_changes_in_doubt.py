@@ -15,7 +15,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -94,10 +93,11 @@ def test_bytes_that_were_truncated_during_a_doubt_do_not_return_with_the_merge(l
     expect_contents_or_error(there, wanted)
 
 
-@pytest.mark.parametrize(
-    "outage", ["kill", pytest.param("power_cut", marks=known_issue("trusted-copy-commits-a-fenced-write"))]
-)
-def test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands(lab: Lab, outage: str) -> None:
+@pytest.mark.parametrize("outage", ["kill", "power_cut"])
+@pytest.mark.parametrize("since", ["idle", "written"])
+def test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands(
+    lab: Lab, outage: str, since: str
+) -> None:
     lab.up(cache_mib=0, mounts=3)
     writer, reader, later_reader = lab.paths("tree/file")
     writer.parent.mkdir()
@@ -122,11 +122,18 @@ def test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands(lab: L
     getattr(lab, outage)(*rest)
     lab.do("start", head)
     trust_older_copies(lab)
-    lab.each("start", *rest)
+    if since == "written":
+        lab.do("start", "mount-0")
+        diverge(lab, "tree/file")
+        bring_back_diverged(lab, "tree/file", *rest)
+        wait_until(lambda: lab.admin("lost-writes", "--merge", check=False).status == 0, "the merge begins")
+    else:
+        lab.each("start", *rest)
     assert lab.becomes_healthy()
-    eventually(lambda: isinstance(attempt(read_file, later_reader, 0, 1), bytes), 20)
+    eventually(lambda: isinstance(attempt(read_file, later_reader, 0, 1), bytes), 60)
     for path in later_reader, later_reader.parent / ".snapshots/fenced/file":
-        expect_contents_or_error(path, OLD, 0, len(OLD))
+        found = attempt(read_file, path, 0, len(OLD), seconds=60)
+        expect(found == OLD, f"{path} reads {summary(found)}")
 
 
 def test_a_fenced_hosts_write_does_not_land_after_the_chain_has_lost_the_fence(lab: Lab) -> None:
@@ -178,6 +185,29 @@ def test_a_checkpoint_whose_bytes_the_chains_have_lost_cannot_be_published(lab: 
     if not is_io_error(attempt(publish)):
         found = attempt(read_file, lab.path(1, "checkpoint"))
         expect(found == data, f"the published file reads {summary(found)}")
+
+
+@pytest.mark.parametrize("call", ["close", "fsync", "rename"])
+def test_accepting_a_file_does_not_hide_from_its_writer_that_writes_were_lost(lab: Lab, call: str) -> None:
+    lab.up(cache_mib=0)
+    draft, files = lab.path(0, "draft"), []
+
+    def write() -> None:
+        files.append(os.open(draft, os.O_WRONLY | os.O_CREAT))
+        write_and_sync(files[0], NEW)
+
+    lose(lab, write)
+    assert lab.becomes_healthy()
+    lab.admin("accept", "--all")
+    write_file(lab.path(0, "other"), NEW)
+    calls: dict[str, Callable[[], object]] = {
+        "close": lambda: os.close(files[0]),
+        "fsync": lambda: os.fsync(files[0]),
+        "rename": lambda: draft.rename(lab.path(0, "checkpoint")),
+    }
+    expect(is_io_error(outcome := attempt(calls[call], seconds=60)), f"the {call} gives {summary(outcome)}")
+    write_file(draft, LATE)
+    draft.rename(lab.path(0, "checkpoint"))
 
 
 def test_each_call_that_publishes_a_file_fails_only_while_the_file_is_in_doubt(lab: Lab) -> None:

@@ -144,7 +144,6 @@ def test_a_file_that_was_only_open_at_the_backup_is_restored(lab: Lab) -> None:
     expect_contents(there, OLD)
 
 
-@known_issue("repeated-restore-puts-unchanged-files-in-doubt")
 def test_a_second_restore_from_one_backup_keeps_the_unchanged_files(lab: Lab) -> None:
     lab.up()
     names = [f"file-{number}" for number in range(75)]

@@ -56,7 +56,10 @@ pub fn run(options: &Options) -> Result<()> {
     );
     let is_ordered = options.all || !options.path.is_empty();
     if is_ordered {
-        accept(&cluster, &report.doubts_noticed, &files, options.all)?;
+        // Their doubts end too, and meta must tell their writers.
+        let missing = report.findings.iter().filter(|finding| options.all && finding.flaw == Flaw::Missing);
+        let accepted = Vec::from_iter(files.iter().copied().chain(missing));
+        accept(&cluster, &report.doubts_noticed, &accepted, options.all)?;
     }
     let status = cluster.status().unwrap_or_default();
     let lines = Vec::from_iter(files.iter().map(|file| fsck::describe(file, &status)));

@@ -13,6 +13,8 @@ use crate::terminal::{Output, plural};
 
 const CHECKS: &str = "Check that the drives honour flushes and were not restored from snapshots, and run \
     `catena fsck` to list the files in doubt. Then add --acknowledge";
+const CHOICE: &str = "If the drives that you called current honour flushes and were not restored from snapshots, \
+    the kept writes were never acknowledged: add --discard. Otherwise add --merge";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -39,14 +41,16 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let cluster = options.address.connect()?;
-    let Status { rolled_back: mut chains, possibly_rolled_back: mut possible, .. } = cluster.status()?;
+    let Status { rolled_back: mut chains, possibly_rolled_back: mut possible, possibly_diverged, .. } =
+        cluster.status()?;
     let is_chosen = |chain: &ChainId| options.chains.is_empty() || options.chains.contains(&chain.0);
     chains.retain(|it| is_chosen(&it.chain));
     possible.retain(is_chosen);
+    let kept = Vec::from_iter(possibly_diverged.into_iter().filter(|it| is_chosen(&it.chain)));
     let report = |resolved: bool, text: &str| {
         options
             .output
-            .report(&json!({ "resolved": resolved, "chains": chains, "possibly_lost": possible }), text)
+            .report(&json!({ "resolved": resolved, "chains": chains, "possibly_lost": possible, "possibly_diverged": kept }), text)
     };
     if chains.is_empty() && possible.is_empty() {
         return report(false, "No chain is known to have lost writes.");
@@ -59,16 +63,18 @@ pub fn run(options: &Options) -> Result<()> {
         Options { acknowledge: true, .. } => (Resolution::Acknowledge, "acknowledged"),
         _ => {
             let lines = chains.iter().map(describe).chain(possible.iter().map(describe_possible));
+            let lines = lines.chain(kept.iter().map(describe));
             report(false, &Vec::from_iter(lines).join("\n"))?;
-            ensure!(!chains.is_empty(), "nothing was changed. {CHECKS}");
+            let advice = if kept.is_empty() { CHECKS } else { CHOICE };
+            ensure!(!chains.is_empty(), "nothing was changed. {advice}");
             bail!(
                 "nothing was changed. Stop the jobs that use these chains, then add --merge, --discard or --acknowledge"
             );
         }
     };
-    // There is nothing to merge or discard on a chain that only may have lost writes.
+    // There is nothing to merge or discard on the other chains that only may have lost writes.
     let acknowledged = possible.iter().copied().filter(|_| options.acknowledge);
-    let settled = BTreeSet::from_iter(chains.iter().map(|it| it.chain).chain(acknowledged));
+    let settled = BTreeSet::from_iter(chains.iter().chain(&kept).map(|it| it.chain).chain(acknowledged));
     ensure!(!settled.is_empty(), "no copy is waiting for a decision. {CHECKS}");
     cluster.order(Admin::Resolve(settled.iter().copied().collect(), resolution))?;
     report(true, &format!("{}: {outcome}.", plural(settled.len() as u64, "chain")))
@@ -76,7 +82,7 @@ pub fn run(options: &Options) -> Result<()> {
 
 fn describe_possible(chain: &ChainId) -> String {
     format!(
-        "Chain {chain} MAY have lost writes. After an outage, it dropped some that only one drive had, or resumed from copies that may be behind."
+        "Chain {chain} MAY have lost writes. After an outage, it went on without some that only one drive had, or resumed from copies that may be behind."
     )
 }
 

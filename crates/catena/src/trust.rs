@@ -14,6 +14,8 @@ use crate::terminal::{Output, plural};
 use crate::{rollbacks, status};
 
 const IN_DOUBT: &str = " Files that may have lost writes give EIO. `catena accept` lists them.";
+const STILL_WAITING: &str = "\nCalls on a volume that waits are still not served. If its drives will not return, and etcd has \
+    lost nothing, run `catena trust --drives-are-current` next. Files in doubt stay in doubt.";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -52,6 +54,7 @@ pub fn run(options: &Options) -> Result<()> {
         |meta: &MetaServer| options.drives_are_current || options.accept_data_loss && meta.term.is_some();
     let awaited = crate::witnesses::awaited(&cluster, &status, dismisses);
     let is_ordered = awaited.iter().any(|volume| volume.is_dismissed);
+    let is_any_waiting = awaited.iter().any(|volume| !volume.is_dismissed);
     let volumes = Vec::from_iter(awaited.into_iter().map(|volume| volume.sentence));
     let report = |trusted: bool, text: &str| {
         options.output.report(
@@ -89,7 +92,8 @@ pub fn run(options: &Options) -> Result<()> {
         count += older.len();
     }
     let next = if await_doubts(options, &cluster, &status) { IN_DOUBT } else { "" };
-    report(true, &format!("{findings}\nBrought {} back.{next}", plural(count as u64, "chain")))
+    let waiting = if is_any_waiting { STILL_WAITING } else { "" };
+    report(true, &format!("{findings}\nBrought {} back.{next}{waiting}", plural(count as u64, "chain")))
 }
 
 /// Returns whether files may be in doubt. A file that is written before its volume learns of a rollback is in doubt too, so

@@ -16,13 +16,16 @@
 //! A copy cannot overtake a live write, because the two exclude each other chunk by chunk: no fetch
 //! starts while a live write of the chunk is pending here, and a live write that meets a fetch, or lacks
 //! its base, is held until the copy has landed. The tail cannot commit it meanwhile.
+//!
+//! A fence settles all of its file's writes. So if a [prevailing](JoinStage::Prevailing) joiner has a fence but lacks an
+//! earlier write, the chain had dropped that write before it was rolled back. The joiner then keeps its own version.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catena_types::heartbeat::Note;
 use catena_types::sabotage::Bug;
-use catena_types::{ChunkId, ChunkState, Member, Moment, Payload, RangeDigest, Version};
+use catena_types::{ChunkId, ChunkState, InodeId, JoinStage, Member, Moment, Payload, RangeDigest, Version};
 
 use crate::replica::Step;
 use crate::{Action, CopyScope, Message, Replica, Stage};
@@ -46,6 +49,10 @@ pub(crate) struct Join {
     caught_up: bool,
     /// The joiner has kept a version that is newer than its source's.
     is_ahead: bool,
+    /// It has kept a version that is older, because the source's is a fenced write.
+    has_refused_fenced_write: bool,
+    /// The files whose fences a prevailing joiner has taken from the members. Those say nothing of its own chunks.
+    copied_fences: BTreeSet<InodeId>,
     /// An unreconciled replica had no room for a copy. It cannot become a member, but finishes the comparison.
     lacks_room: bool,
     last_nonce: u64,
@@ -72,6 +79,8 @@ struct Fetching {
     tries: u32,
     /// The source has said nothing since it was last asked.
     is_unanswered: bool,
+    /// Looked up when the fetch starts, since the copy of a later fence may overtake this one.
+    fenced_at: Option<Version>,
 }
 
 impl Fetching {
@@ -99,6 +108,7 @@ impl Join {
         match (self.is_ahead, self.lacks_room) {
             _ if !self.caught_up => &[],
             (false, false) => &[Note::CaughtUp],
+            (true, false) if self.has_refused_fenced_write => &[Note::Ahead, Note::FencedWriteRefused],
             (true, false) => &[Note::Ahead],
             (false, true) => &[Note::CaughtUp, Note::Broken],
             (true, true) => &[Note::Broken],
@@ -144,10 +154,10 @@ impl Replica {
     /// Runs after every step: starts whatever can start, and repeats whatever is overdue.
     pub(crate) fn continue_join(&mut self, step: &mut Step) {
         let Some(mut join) = self.per_version.join.take() else { return };
-        self.start_fetches(&mut join);
-        // The request after the last page gets the heirs dropped, so it waits until the rest has been copied.
+        self.start_fetches(step, &mut join);
+        // The request after the last page gets the heirs dropped, so it waits until the rest is on the disk.
         let has_room = if self.keeps_heirs_during_copy() {
-            join.wanted.is_empty() && join.fetching.is_empty()
+            join.wanted.is_empty() && join.fetching.is_empty() && self.installing.is_empty()
         } else {
             join.wanted.len() < self.limits.page_chunks
         };
@@ -243,10 +253,41 @@ impl Replica {
             _ => None,
         };
         let is_complete = payload.offset() == 0 && Some(payload.bytes().len()) == length;
-        if is_complete && self.per_version.join.as_mut().is_some_and(|join| join.end_fetch(nonce, chunk)) {
-            self.installing.insert(chunk);
-            step.actions.push(Action::Install { chunk, state, scope, payload });
+        let is_prevailing = self.is_prevailing();
+        let Some(join) = self.per_version.join.as_mut().filter(|_| is_complete) else { return };
+        let fenced_at = join.fetching.get(&chunk).and_then(|it| it.fenced_at);
+        if !join.end_fetch(nonce, chunk) {
+            return;
         }
+        if let Some((offered, fence)) = state.as_ref().map(|it| it.version).zip(fenced_at)
+            && offered < fence
+            // Otherwise the joiner may lack the write because an earlier rollback lost it.
+            && offered.chain.last_rollback() == fence.chain.last_rollback()
+            && step.index.state(chunk).is_some_and(|own| own.version < offered)
+            && !self.pending.contains_key(&chunk)
+            && !join.held.contains_key(&chunk)
+        {
+            (join.is_ahead, join.has_refused_fenced_write) = (true, true);
+            return;
+        }
+        join.copied_fences.extend((is_prevailing && chunk.is_fence()).then_some(chunk.inode));
+        self.installing.insert(chunk);
+        step.actions.push(Action::Install { chunk, state, scope, payload });
+    }
+
+    fn is_prevailing(&self) -> bool {
+        self.chain.joiner.is_some_and(|joiner| joiner.stage == JoinStage::Prevailing)
+    }
+
+    /// The version of the fence that a prevailing joiner took on the chunk's file before the chain was rolled back.
+    fn fenced_before_rollback(&self, step: &mut Step, join: &Join, chunk: ChunkId) -> Option<Version> {
+        if !self.is_prevailing() || join.copied_fences.contains(&chunk.inode) {
+            return None;
+        }
+        let fence = ChunkId::fence_of(chunk.inode);
+        let staged = self.pending.get(&fence).filter(|it| it.is_orphan()).map(|it| it.state.version);
+        let version = staged.or_else(|| Some(step.index.state(fence)?.version))?;
+        (version.chain < self.chain.version.last_rollback()?).then_some(version)
     }
 
     pub(crate) fn installed(&mut self, step: &mut Step, chunk: ChunkId, fitted: bool) {
@@ -307,7 +348,7 @@ impl Replica {
         }
     }
 
-    fn start_fetches(&self, join: &mut Join) {
+    fn start_fetches(&self, step: &mut Step, join: &mut Join) {
         let free_window = COPY_WINDOW.saturating_sub(join.fetching.len() + self.installing.len());
         let urgent = join.held.keys().filter(|chunk| join.wanted.contains(chunk));
         let candidates: Vec<_> = urgent.chain(join.wanted.iter().take(free_window)).copied().collect();
@@ -323,8 +364,10 @@ impl Replica {
                 && let Some(source) = join.least_busy(self.sources())
             {
                 join.wanted.remove(&chunk);
-                let request = join.new_request();
-                join.fetching.insert(chunk, Fetching { request, source, tries: 0, is_unanswered: false });
+                let (request, fenced_at) =
+                    (join.new_request(), self.fenced_before_rollback(step, join, chunk));
+                join.fetching
+                    .insert(chunk, Fetching { request, source, tries: 0, is_unanswered: false, fenced_at });
             }
         }
     }

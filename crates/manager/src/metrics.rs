@@ -24,7 +24,7 @@ pub fn measure(leadership: &Leadership, status: Option<&Status>, encoder: &mut E
     for (state, count) in [("diverged", diverged), ("restored", status.rolled_back.len() - diverged)] {
         encoder.gauge("catena_cluster_rolled_back_chains", &[("state", &state)], count, "Chains that served without writes they had committed.");
     }
-    encoder.gauge("catena_cluster_possibly_rolled_back_chains", &[], status.possibly_rolled_back.len(), "Chains that dropped writes which may have been acknowledged.");
+    encoder.gauge("catena_cluster_possibly_rolled_back_chains", &[], status.possibly_rolled_back.len(), "Chains that lack writes which may have been acknowledged.");
     let chains = status.chains;
     for (state, count) in [
         ("healthy", chains.healthy),

@@ -20,6 +20,15 @@ pub enum JoinStage {
     Copying,
     /// Follows the tail in the path of every write, while it copies what it still lacks.
     Live,
+    /// As `Live`, for an unreconciled replica that the chain was rolled back without. The members may have brought back writes
+    /// that the chain had dropped, so it takes none that its own fences rule out. Needs `Feature::PrevailingJoiners`.
+    Prevailing,
+}
+
+impl JoinStage {
+    pub fn is_live(self) -> bool {
+        self != Self::Copying
+    }
 }
 
 /// A target on its way to becoming the tail. It serves nothing, and does not count as a copy.
@@ -68,7 +77,7 @@ impl Chain {
     }
 
     pub fn live_joiner(&self) -> Option<Member> {
-        self.joiner.filter(|joiner| joiner.stage == JoinStage::Live).map(|joiner| joiner.member)
+        self.joiner.filter(|joiner| joiner.stage.is_live()).map(|joiner| joiner.member)
     }
 
     /// Everyone that a write must reach, in order: the members, then a live joiner.

@@ -397,6 +397,8 @@ pub enum Note {
     Silent(TargetId),
     /// The chain is reordering or has unreconciled replicas, and this member has nothing pending.
     Quiesced,
+    /// A [prevailing](crate::JoinStage::Prevailing) joiner notes it beside `Ahead` if the members have a write that was fenced.
+    FencedWriteRefused,
 }
 
 /// Orders grants, also across managers.

@@ -66,6 +66,10 @@ pub enum Feature {
     DatedFormerHolders,
     /// The manager stores which versions a trusted chain had skipped, so that a drive which returns with one of them is kept.
     SkippedVersions,
+    /// A chain may have a prevailing joiner. An earlier release cannot read such a chain.
+    PrevailingJoiners,
+    /// A chain's version tells a restore's announcement from a rollback. An earlier manager would use such a version for either.
+    MarkedAnnouncements,
     /// The manager stores each volume's preallocated bytes, so that its successor counts those of a volume that is down.
     StoredClaims,
     /// Meta stores which locked files are shared memory, and which of those have lost stores, so that their users get an error.
@@ -84,7 +88,7 @@ impl Feature {
             Self::OwnedDirtyTails => FormatLevel(4),
             Self::Doubts => FormatLevel(5),
             Self::NamedWitnesses => FormatLevel(5),
-            Self::SkippedVersions => FormatLevel(6),
+            Self::SkippedVersions | Self::PrevailingJoiners | Self::MarkedAnnouncements => FormatLevel(6),
             Self::StoreChecksums | Self::RestoreRecords | Self::ForgottenVolumes => FormatLevel(6),
             Self::LostListsRequired | Self::DatedFormerHolders | Self::StoredClaims => FormatLevel(6),
             Self::LockedMappings => FormatLevel(6),

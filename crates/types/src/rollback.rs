@@ -1,8 +1,10 @@
 //! A *rollback* is a chain's resumption from copies that may lack some of its writes.
 //!
-//! The chain's version then leaps to the next multiple of 2^32. Replicas serve only requests that name their version, so
+//! The chain's version then leaps to the next even multiple of 2^32. Replicas serve only requests that name their version, so
 //! no client can use the chain without learning of the rollback. A chunk's version includes the chain version of its last
 //! write, and so shows whether the chunk is from before the rollback.
+//!
+//! A restore *announces* its doubts with a leap too. That is to an odd multiple if the chain has never been rolled back.
 
 use std::collections::BTreeMap;
 
@@ -22,8 +24,18 @@ impl ChainVersion {
 
     /// The version that follows this one if the chain is rolled back.
     pub fn next_rollback(self) -> Self {
-        let next = Self((self.0 + 1).next_multiple_of(ROLLBACK_STEP));
+        let next = Self((self.0 + 1).next_multiple_of(2 * ROLLBACK_STEP));
         next.last_rollback().unwrap_or_else(|| next.next_rollback())
+    }
+
+    /// The next version that makes clients ask about doubts, for a chain that has never been rolled back.
+    pub fn next_announcement(self) -> Self {
+        Self((self.0 + 1).next_multiple_of(ROLLBACK_STEP) | ROLLBACK_STEP)
+    }
+
+    /// Whether the last leap was to such a version. It means nothing for a leap that an earlier release has made.
+    pub fn is_only_announced(self) -> bool {
+        self.0 & ROLLBACK_STEP != 0
     }
 }
 
@@ -107,6 +119,10 @@ mod tests {
             let rollback = version.next_rollback();
             assert!(rollback > version && rollback.next_rollback() > rollback);
             assert_eq!(ChainVersion(rollback.0 + 9).last_rollback(), Some(rollback));
+            let announced = version.next_announcement();
+            assert!(announced > version && announced.last_rollback() == Some(announced));
+            assert!(announced.next_announcement() > announced && announced.is_only_announced());
+            assert!(!rollback.is_only_announced() && !announced.next_rollback().is_only_announced());
         }
     }
 }

@@ -150,7 +150,7 @@ impl ChainTable {
             return Row(Form::Whole(chain.into()));
         }
         members.iter_mut().zip(chain.members).for_each(|(number, member)| *number = self.number(member));
-        let is_live = joiner.is_some_and(|joiner| joiner.stage == JoinStage::Live);
+        let is_live = joiner.is_some_and(|joiner| joiner.stage.is_live());
         let joiner = joiner.map_or(NOBODY, |joiner| self.number(joiner.member));
         Row(Form::Ordinary((version, min_copies, members, joiner, is_live)))
     }

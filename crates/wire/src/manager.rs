@@ -432,7 +432,7 @@ pub struct Status {
     pub unproven: Vec<UnprovenChain>,
     /// Chains that have lost acknowledged writes.
     pub rolled_back: Vec<RolledBackChain>,
-    /// Chains that dropped writes which only one drive had after an outage, and which may have been acknowledged.
+    /// Chains that lack writes which only one drive had after an outage, and which may have been acknowledged.
     pub possibly_rolled_back: Vec<ChainId>,
     /// Chains that an operator has declared lost. No other count includes them.
     pub abandoned: Vec<ChainId>,
@@ -464,9 +464,17 @@ pub struct Status {
     /// What the nodes report as wrong. Each text is in `warnings` too. [`Self::conditions`] has the whole list.
     #[serde(default)]
     pub node_conditions: Vec<Condition>,
+    /// Those of `possibly_rolled_back` whose drive with such writes is left untouched until the operator decides.
+    #[serde(default)]
+    pub possibly_diverged: Vec<RolledBackChain>,
 }
 
 impl Status {
+    /// The chains with a copy that waits for the operator to merge or discard it.
+    pub fn diverged(&self) -> impl Iterator<Item = &RolledBackChain> {
+        self.rolled_back.iter().chain(&self.possibly_diverged).filter(|chain| !chain.preserved_on.is_empty())
+    }
+
     /// The cluster has formed, and every chain has all its copies on servers that answer.
     pub fn is_fully_replicated(&self) -> bool {
         self.chains.total > 0 && self.chains.healthy == self.chains.total

@@ -152,7 +152,7 @@ impl Rig<'_> {
             Some(Joiner { member, stage: JoinStage::Copying }) => {
                 chain.joiner = Some(Joiner { member, stage: JoinStage::Live });
             }
-            Some(Joiner { member, stage: JoinStage::Live }) => chain.members.push(member),
+            Some(Joiner { member, .. }) => chain.members.push(member),
         }
         self.source.learn("ChainVersion", chain.version.0);
         for target in 0..TARGETS {

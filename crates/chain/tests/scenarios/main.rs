@@ -6,7 +6,7 @@ mod rig;
 use std::time::Duration;
 
 use catena_chain::Message;
-use catena_types::JoinStage::{Copying, Live};
+use catena_types::JoinStage::{Copying, Live, Prevailing};
 use catena_types::heartbeat::Note;
 use catena_types::*;
 use rig::Answer::{Refused, Written};
@@ -316,6 +316,62 @@ fn a_write_that_only_an_heir_has_staged_does_not_land_after_a_fence_on_one_copy(
     }
 }
 
+fn submit_fence(rig: &mut Rig, inode: InodeId, epoch: u64) {
+    let (request, floor) = (RequestId { client: ClientId(2), sequence: epoch }, Version::default());
+    let (chunk, operation, part) = (ChunkId::fence_of(inode), Operation::Fence, Default::default());
+    rig.submit_write(Write { request, chunk, epoch: Epoch(epoch), floor, operation, part }, "");
+}
+
+/// The chain has been rolled back to its old head, which has committed a write that the others went on without.
+fn rolled_back_after_a_fence_of(inode: InodeId) -> Rig {
+    let mut rig = chain_holding("old");
+    rig.hold = |envelope| matches!(envelope.message, Message::Stage(_));
+    rig.put((1, 2), CHUNK, "new");
+    rig.network.clear();
+    rig.release();
+    rig.restart(0);
+    rig.publish(&[1, 2], None, &[]);
+    submit_fence(&mut rig, inode, 2);
+    rig.chain.version = rig.chain.version.next_rollback();
+    rig.publish(&[0], None, &[]);
+    assert_eq!(rig.read(0), data("new"));
+    rig
+}
+
+fn compare_with_the_old_head(rig: &mut Rig, stage: JoinStage) {
+    rig.chain.unreconciled = vec![TargetId(1)];
+    rig.publish(&[0], Some((1, stage)), &[]);
+    rig.pass(SECOND);
+}
+
+#[test]
+fn a_prevailing_joiner_refuses_only_a_write_that_its_own_fence_has_ruled_out() {
+    let refused = [Note::Ahead, Note::FencedWriteRefused];
+    for (fenced, stage, expected) in [
+        (CHUNK.inode, Prevailing, &refused[..]),
+        (InodeId(CHUNK.inode.0 + 1), Prevailing, &refused[..1]),
+        (CHUNK.inode, Live, &refused[..1]),
+    ] {
+        let mut rig = rolled_back_after_a_fence_of(fenced);
+        compare_with_the_old_head(&mut rig, stage);
+        assert_eq!(rig.notes(1), expected);
+        rig.publish(&[1], None, &[]);
+        assert_eq!(rig.read(1), data(if expected == refused { "old" } else { "new" }));
+    }
+}
+
+// Known issue: trusted-copy-commits-a-fenced-write
+#[test]
+#[should_panic(expected = "the fenced write has landed")]
+fn a_prevailing_joiner_that_has_copied_a_later_fence_refuses_the_write_again() {
+    let mut rig = rolled_back_after_a_fence_of(CHUNK.inode);
+    submit_fence(&mut rig, CHUNK.inode, 3);
+    for _ in 0..2 {
+        compare_with_the_old_head(&mut rig, Prevailing);
+    }
+    assert!(rig.notes(1).contains(&Note::FencedWriteRefused), "the fenced write has landed");
+}
+
 #[test]
 fn after_a_power_cut_an_uncertain_chunk_waits_until_the_heirs_are_dropped() {
     let mut rig = chain_holding("old");
@@ -352,6 +408,20 @@ fn a_spare_copies_all_that_is_committed_before_the_heirs_are_dropped() {
     assert_eq!(rig.notes(3), [Note::CaughtUp]);
     rig.publish(&[0, 3], None, &[]);
     assert_eq!(rig.read(3), data("new"));
+}
+
+#[test]
+fn the_heirs_stay_until_a_spares_last_copy_is_on_its_disk() {
+    let mut rig = chain_holding("old");
+    rig.hold = |envelope| matches!(envelope.message, Message::Stage(_));
+    rig.put((1, 2), CHUNK, "new");
+    rig.drives[3].is_stalled = true;
+    rig.publish(&[0], Some((3, Live)), &[1, 2]);
+    rig.release();
+    assert_eq!(rig.notes(0), []);
+    rig.drives[3].is_stalled = false;
+    rig.run();
+    assert_eq!(rig.notes(0), [Note::BlockedByHeirs]);
 }
 
 #[test]

@@ -16,9 +16,9 @@
 //! member may have lost exactly those writes. The absentee lacks them too, so it waits until the chain is no
 //! longer unproven.
 //!
-//! A newer version that is only staged proves nothing, as every power cut leaves some. It is merged in the
-//! first case, and dropped in the second. It may have been acknowledged all the same, so the chain then
-//! raises a warning.
+//! A newer version that is only staged proves nothing, as every power cut leaves some. It is merged in the first case. In
+//! the second the chain raises a warning, since commits are recorded late and the write may have been acknowledged. The copy
+//! is then kept until the operator decides, unless the chain resumed from a holder that had provably lost nothing.
 
 use catena_types::heartbeat::Note;
 use catena_types::{ChainId, Feature, JoinStage, StagedVersions, TargetId, Version};
@@ -103,7 +103,6 @@ impl Planner {
             if stage != Some(absentee.stage) || stage == Some(Merging) {
                 self.readmit_absentee(chain, absentee, stage);
             }
-            chain.has_lost_writes |= stage == Some(Diverged);
             kept.extend(stage.map(|stage| Absentee { stage, ..absentee }));
         }
         chain.absentees = kept;
@@ -156,21 +155,27 @@ impl Planner {
         if !self.has_written_since(chain, absentee) && self.could_merge(chain, target) {
             return Some(Pausing);
         }
-        if is_newer && !is_proven {
+        let is_kept = self.is_unverified(chain.id) && (is_newer || self.has_overtaken_writes(chain, target));
+        if (is_newer || is_kept) && !is_proven {
             chain.may_have_lost_writes = true;
-            warn!(chain = %chain.id, %target, ?newest, "dropping a write that only this drive had staged");
+            warn!(chain = %chain.id, %target, ?newest, is_kept, "only this drive has staged a write");
         }
-        is_proven.then_some(Diverged)
+        (is_proven || is_kept).then_some(Diverged)
     }
 
     /// Whether an absentee whose newest version is no newer than the chain's may still have an earlier write that the members
-    /// lack. A drive that has gone back in time may also have writes that the chain dropped, and must not bring them back.
+    /// lack.
     fn may_have_overtaken_writes(&self, chain: &ChainRecord, absentee: TargetId) -> bool {
+        let mut missing = self.missing_copies(chain.id).flatten();
+        self.has_overtaken_writes(chain, absentee)
+            || missing.any(|it| it.target == absentee && !self.fleet.is_old_copy(it))
+    }
+
+    /// A drive that has gone back in time may also have writes that the chain dropped, and must not bring them back.
+    fn has_overtaken_writes(&self, chain: &ChainRecord, absentee: TargetId) -> bool {
         let target = &self.fleet.targets[&absentee];
         let staged = target.report.staged_versions.get(&chain.id).filter(|_| target.record.trusted_from == 0);
-        let mut missing = self.missing_copies(chain.id).flatten();
         staged.is_some_and(|staged| self.members_lack_some_of(chain, staged))
-            || missing.any(|it| it.target == absentee && !self.fleet.is_old_copy(it))
     }
 
     /// A write may have been staged only on a replica that has left since, and that will bring it back.
@@ -244,10 +249,18 @@ impl Planner {
     }
 
     pub(super) fn rolled_back(&self) -> impl Iterator<Item = RolledBackChain> {
-        self.table.records().filter(|chain| chain.has_lost_writes).map(|chain| RolledBackChain {
-            chain: chain.id,
-            preserved_on: chain.diverged().map(|target| self.drive_of(target)).collect(),
-        })
+        self.table.records().filter(|chain| chain.has_lost_writes).map(|chain| self.preserved_copies(chain))
+    }
+
+    /// The chains with a copy that is kept for writes which it has only staged.
+    pub(super) fn possibly_diverged(&self) -> impl Iterator<Item = RolledBackChain> {
+        let chains = self.table.records().filter(|it| !it.has_lost_writes && it.diverged().next().is_some());
+        chains.map(|chain| self.preserved_copies(chain))
+    }
+
+    fn preserved_copies(&self, chain: &ChainRecord) -> RolledBackChain {
+        let preserved_on = chain.diverged().map(|target| self.drive_of(target)).collect();
+        RolledBackChain { chain: chain.id, preserved_on }
     }
 
     pub(super) fn rollback_warning(&self) -> Option<String> {
@@ -269,11 +282,15 @@ impl Planner {
         let count = self.possibly_rolled_back().count();
         let named = Vec::from_iter(self.possibly_rolled_back().take(NAMED_CHAINS).map(|id| id.to_string()));
         let names = named.join(", ") + if count > NAMED_CHAINS { " and others" } else { "" };
+        let kept = match self.possibly_diverged().count() {
+            0 => String::new(),
+            kept => format!(" On {kept} chains that drive's copy is kept out of use until you decide."),
+        };
         (count > 0).then(|| {
             format!(
                 "Writes MAY have been lost on {count} chains ({names}): they resumed from copies that may be behind, \
                  or a drive that returned late from an outage held writes that the others lacked. Check that the drives \
-                 honour flushes and were not restored from snapshots. Run `catena fsck` and `catena lost-writes`."
+                 honour flushes and were not restored from snapshots. Run `catena fsck` and `catena lost-writes`.{kept}"
             )
         })
     }

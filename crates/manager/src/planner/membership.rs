@@ -69,11 +69,11 @@ impl Planner {
             true
         } else if let Some(copy) = self.superseding_copy(chain) {
             self.supersede(chain, copy)
-        } else if let Some((joiner, JoinStage::Live)) = chain.joiner
+        } else if let Some((joiner, JoinStage::Live | JoinStage::Prevailing)) = chain.joiner
             && self.fleet.is_serving(joiner)
             && self.fleet.has_noted(joiner, chain, Note::Ahead)
         {
-            self.take_over(chain, joiner.target)
+            self.take_over_after_merge(chain, joiner)
         } else if let Some(heir) = self.heir_of_hung_member(chain) {
             self.take_over(chain, heir)
         } else if any(Condition::Intact) {
@@ -384,9 +384,20 @@ impl Planner {
         let older = self.outdated_by(chain, copy, true);
         let is_lease_out = self.take_over(chain, copy);
         if !is_lease_out {
-            chain.heirs.retain(|it| !older.contains(&it.target));
-            chain.unreconciled.retain(|it| !older.contains(&it.target));
+            chain.stop_comparing(&older);
             chain.is_suspect = false;
+        }
+        is_lease_out
+    }
+
+    /// As [`Self::take_over`], for a joiner that is ahead. If it has refused a fenced write, the members are refilled from it,
+    /// because a comparison would bring that write back. It has copied all their other writes.
+    fn take_over_after_merge(&mut self, chain: &mut ChainRecord, joiner: Membership) -> bool {
+        let has_refused = self.fleet.has_noted(joiner, chain, Note::FencedWriteRefused);
+        let members = Vec::from_iter(chain.members.iter().map(|it| it.target));
+        let is_lease_out = self.take_over(chain, joiner.target);
+        if has_refused && !is_lease_out {
+            chain.stop_comparing(&members);
         }
         is_lease_out
     }

@@ -121,6 +121,8 @@ const BATCH_RECORDS: usize = 2048;
 /// Likewise for the records' bytes, some of which grow with the number of volumes. The rest of the store's limit is for
 /// the keys and the last step.
 const BATCH_BYTES: usize = catena_store::MAX_BATCH_BYTES / 2;
+/// A batch would hold few chains if the review of each added this much.
+const LARGE_REVIEW_BYTES: usize = 4096;
 /// How long a chain keeps priority after a client asks for it. A client whose call is stuck asks several
 /// times in this span.
 const AWAITED_FOR: Duration = Duration::from_millis(500);
@@ -470,6 +472,22 @@ impl Planner {
             }
             self.watch_cursor = ChainId(id.0 + 1);
             if !batch.has(Key::Chain(id)) {
+                let before = batch.bytes;
+                self.review(id, None, batch);
+                if batch.bytes > before + LARGE_REVIEW_BYTES {
+                    self.review_chains_of_leavers(id, batch);
+                }
+            }
+        }
+    }
+
+    /// A drive's record of its departures grows with the number of volumes. If it leaves all its chains in one batch, that
+    /// record is written once, and not once for each chain.
+    fn review_chains_of_leavers(&mut self, left: ChainId, batch: &mut Batch) {
+        let members = self.table[left].record.members.iter().map(|it| it.target);
+        let leavers = members.filter(|&target| batch.has(Key::Departures(target)));
+        for id in Vec::from_iter(leavers.flat_map(|it| &self.fleet.targets[&it].usage.chains).copied()) {
+            if self.watched.contains(&id) && !batch.is_full() && !batch.has(Key::Chain(id)) {
                 self.review(id, None, batch);
             }
         }
@@ -510,6 +528,7 @@ impl Planner {
             self.review_joiner(&mut next, outcome, emptiest);
         }
         self.review_reconciliation(&mut next);
+        self.let_missing_copy_prevail(&mut next);
         self.review_min_copies(&mut next);
         next.prune_former_holders(next.members.iter().any(|&member| self.fleet.is_serving(member)));
         self.review_reorder(&mut next, outcome, emptiest.is_some());

@@ -47,6 +47,7 @@ pub struct TableRebuild {
     era: Era,
     /// The highest that the backup or any drive has.
     format_level: FormatLevel,
+    backup_level: FormatLevel,
     heard: BTreeMap<String, Heartbeat>,
 }
 
@@ -67,7 +68,7 @@ impl TableRebuild {
                     holders.extend(chain.members.into_iter().chain(chain.heirs));
                 }
                 Record::Volume(..) | Record::ForgottenVolumes(_) => rebuild.volumes.push(record),
-                Record::FormatLevel(level) => rebuild.format_level = level,
+                Record::FormatLevel(level) => (rebuild.format_level, rebuild.backup_level) = (level, level),
                 Record::Rollbacks(chain, rollbacks) => _ = rebuild.rollbacks.insert(chain, rollbacks),
                 // The drive may have gone back in time since the backup.
                 // Each volume's leader reports its own.
@@ -206,7 +207,10 @@ impl TableRebuild {
         let mut records = Vec::new();
         for chain in chains.iter_mut().filter(|_| self.format_level.allows(Feature::Doubts)) {
             let known = self.chains.get(&chain.id).map(|known| known.version).unwrap_or_default();
-            let mut rollbacks = self.rollbacks.remove(&chain.id).unwrap_or_default().rebuilt(known);
+            // Such a backup lists every rollback that an earlier release has made.
+            let is_marked = self.backup_level.allows(Feature::MarkedAnnouncements);
+            let last = known.last_rollback().filter(|it| !(is_marked && it.is_only_announced()));
+            let mut rollbacks = self.rollbacks.remove(&chain.id).unwrap_or_default().rebuilt(last);
             let at = chain.version.next_rollback();
             if behind.contains(&chain.id) {
                 rollbacks.push(at, current_until.remove(&chain.id).unwrap_or_default(), Vec::new());
@@ -215,6 +219,8 @@ impl TableRebuild {
             if !rollbacks.is_empty() {
                 chain.version = at;
                 records.push(Record::Rollbacks(chain.id, rollbacks));
+            } else if known.is_only_announced() {
+                chain.version = chain.version.next_announcement();
             }
         }
         records

@@ -225,7 +225,7 @@ pub struct ChainRecord {
     pub absentees: Vec<Absentee>,
     /// The chain has served without writes that it had committed, and the operator has not yet responded.
     pub has_lost_writes: bool,
-    /// An absentee's newer versions were dropped, as nothing showed that they were ever committed, or the chain
+    /// An absentee had newer versions, though nothing showed that they were ever committed, or the chain
     /// resumed from copies that may be behind. The operator has not yet responded.
     pub may_have_lost_writes: bool,
 }
@@ -341,6 +341,13 @@ impl ChainRecord {
             let stage = AbsenteeStage::Away;
             self.absentees.push(Absentee { target, resumed_at: NOT_RESUMED, was_holder: true, stage });
         }
+    }
+
+    /// Makes these copies ordinary former members, which a resync overwrites even after a further outage.
+    pub(super) fn stop_comparing(&mut self, copies: &[TargetId]) {
+        self.heirs.retain(|it| !copies.contains(&it.target));
+        self.unreconciled.retain(|it| !copies.contains(&it.target));
+        self.absentees.retain(|it| !(it.is_former_holder() && copies.contains(&it.target)));
     }
 
     /// Records the drive incarnations of those that have become former holders since `before`.

@@ -7,11 +7,13 @@
 //!
 //! A rollback is *undone* when the members that were missing have been merged into the chain: one that has provably lost
 //! nothing, or all of them if there are several. No chunk in doubt can have been patched meanwhile, so the newest version of
-//! each chunk is then the right one. The copies that have yet to get the merged data are no heirs, so only another rollback
+//! each chunk is then the right one, unless it is a write that had been fenced. The copies that have yet to get the merged data are no heirs, so only another rollback
 //! can bring the chain back from them.
 
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, ChainRollbacks, ChainVersion, Feature, Rollback, TargetId, VolumeRevisions};
+use catena_types::{
+    ChainId, ChainRollbacks, ChainVersion, Feature, JoinStage, Rollback, TargetId, VolumeRevisions,
+};
 use catena_wire::manager::Response;
 use serde::{Deserialize, Serialize};
 
@@ -63,11 +65,11 @@ pub(super) enum Resumption {
 }
 
 impl Rollbacks {
-    /// The rollbacks of a chain whose table is rebuilt, given those in the backup and the latest version that a drive knows.
-    pub(super) fn rebuilt(mut self, known: ChainVersion) -> Self {
+    /// The rollbacks of a chain whose table is rebuilt, given those in the backup and the last that a drive knows of.
+    pub(super) fn rebuilt(mut self, last: Option<ChainVersion>) -> Self {
         self.unverified = None;
         self.entries.iter_mut().for_each(|entry| entry.missing.clear());
-        if let Some(at) = known.last_rollback().filter(|&at| self.entries.iter().all(|it| it.at < at)) {
+        if let Some(at) = last.filter(|&at| self.entries.iter().all(|it| it.at < at)) {
             self.push(at, VolumeRevisions::default(), Vec::new());
         }
         self
@@ -176,6 +178,18 @@ impl Planner {
             .filter(|_| !was_vouched_for && !chain.is_suspect)
     }
 
+    /// Lets a missing copy that is about to be merged refuse the writes that were fenced before the rollback.
+    pub(super) fn let_missing_copy_prevail(&self, chain: &mut ChainRecord) {
+        if let Some((joiner, JoinStage::Live)) = chain.joiner
+            && chain.is_unreconciled(joiner.target)
+            && self.upgrade.level.allows(Feature::PrevailingJoiners)
+            && let Some(missing) = self.missing_copies(chain.id).last()
+            && missing.iter().any(|&it| it.target == joiner.target && !self.fleet.is_old_copy(it))
+        {
+            chain.joiner = Some((joiner, JoinStage::Prevailing));
+        }
+    }
+
     /// Until when all these copies were current. The first is the one that the chain relies on. The others can bring back
     /// writes that the chain dropped after they left.
     pub(super) fn all_current_until(
@@ -205,8 +219,8 @@ impl Planner {
     /// Stores what the review of a chain has found. Returns the number of the chain's next version.
     pub(super) fn record_rollbacks(&mut self, next: &ChainRecord, batch: &mut Batch) -> ChainVersion {
         let (resumptions, at) = (std::mem::take(&mut self.resumptions), next.version.next_rollback());
-        let mut is_rolled_back = self.announcing.remove(&next.id);
-        let stored = self.rollbacks.get(&next.id);
+        let (is_announced, stored) = (self.announcing.remove(&next.id), self.rollbacks.get(&next.id));
+        let mut is_rolled_back = is_announced && stored.is_some_and(|it| !it.is_empty());
         if self.upgrade.level.allows(Feature::Doubts) && (stored.is_some() || !resumptions.is_empty()) {
             let mut rollbacks = stored.cloned().unwrap_or_default();
             self.count_merges(next, &mut rollbacks);
@@ -217,7 +231,13 @@ impl Planner {
                 batch.put(Record::Rollbacks(next.id, rollbacks));
             }
         }
-        if is_rolled_back && !Bug::RollbackUnannounced.is_on() { at } else { self.version_after(next) }
+        if is_rolled_back && !Bug::RollbackUnannounced.is_on() {
+            at
+        } else if is_announced {
+            next.version.next_announcement()
+        } else {
+            self.version_after(next)
+        }
     }
 
     fn add_resumption(&self, next: &ChainRecord, rollbacks: &mut Rollbacks, resumption: Resumption) {

@@ -80,6 +80,7 @@ impl Planner {
             unavailable,
             unproven: self.unproven().collect(),
             rolled_back: self.rolled_back().collect(),
+            possibly_diverged: self.possibly_diverged().collect(),
             possibly_rolled_back: self.possibly_rolled_back().collect(),
             abandoned: self.table.abandoned.iter().copied().collect(),
             activities: self.work().into_iter().map(|(kind, work)| self.activity(kind, work)).collect(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use catena_chunk_client::{ChunkClient, Deadline, Error};
-use catena_types::{ChainId, ChainVersion, ChunkId, Epoch, Era, InPlaceChange};
+use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, Era, InPlaceChange};
 use catena_wire::manager::{Admin, MAX_CHAINS_ASKED, Request, Response};
 use catena_wire::meta::{Name, VolumeId};
 use catena_wire::storage::ChunkCopy;
@@ -13,7 +13,7 @@ use catena_wire::storage::ChunkCopy;
 use super::damage::{BackupTime, Damage, open_doubt};
 use crate::check::Expected;
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER};
-use crate::tree::Tree;
+use crate::tree::{Change, Tree};
 use crate::worker::in_parallel;
 
 const THREADS: usize = 32;
@@ -45,6 +45,7 @@ pub async fn record_damage(
     guard: &LineageGuard<'_>,
     chunks: &ChunkClient,
 ) -> Result<Vec<Name>> {
+    learn_rollbacks(tree, era, guard, chunks).await?;
     let survey = Survey { tree, volume: guard.volume, backup, chunks, expected: Expected::of(tree) };
     let Found { changed, in_doubt } = survey
         .search_all()
@@ -75,13 +76,33 @@ pub async fn record_damage(
     Ok(paths)
 }
 
+/// Opens the doubts of the rollbacks since the backup, so that the survey lists their files too.
+async fn learn_rollbacks(
+    tree: &mut Tree,
+    era: Era,
+    guard: &LineageGuard<'_>,
+    chunks: &ChunkClient,
+) -> Result<()> {
+    let chains = Vec::from_iter(chunks.rolled_back_chains().into_iter().map(|(chain, _)| chain));
+    for chains in chains.chunks(MAX_CHAINS_ASKED) {
+        for told in rollbacks(guard, chains).await? {
+            if let Some(doubts) = tree.doubts_after(&told, era.first_epoch()) {
+                tree.apply(Change::Doubts { chain: told.chain, doubts });
+            }
+        }
+    }
+    Ok(())
+}
+
 async fn versions(guard: &LineageGuard<'_>, chains: &[ChainId]) -> Result<Vec<(ChainId, ChainVersion)>> {
-    let Response::Rollbacks(chains) =
-        guard.ask(&Request::Rollbacks(guard.volume.0.into(), chains.into())).await?
-    else {
-        bail!(UNKNOWN_ANSWER)
-    };
-    Ok(chains.into_iter().map(|it| (it.chain, it.version)).collect())
+    Ok(rollbacks(guard, chains).await?.into_iter().map(|it| (it.chain, it.version)).collect())
+}
+
+async fn rollbacks(guard: &LineageGuard<'_>, chains: &[ChainId]) -> Result<Vec<ChainRollbacks>> {
+    match guard.ask(&Request::Rollbacks(guard.volume.0.into(), chains.into())).await? {
+        Response::Rollbacks(chains) => Ok(chains),
+        _ => bail!(UNKNOWN_ANSWER),
+    }
 }
 
 struct Survey<'a> {
@@ -95,7 +116,7 @@ struct Survey<'a> {
 #[derive(Default)]
 struct Found {
     changed: Vec<Damage>,
-    /// The chunks that were in doubt at the backup already.
+    /// The chunks that were in doubt at the backup already, or that a later rollback concerns.
     in_doubt: Vec<ChunkId>,
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, ChainVersion, ChunkId, Epoch, FilePart};
+use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, FilePart, Rollback};
 use catena_wire::meta::Verdict;
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,26 @@ impl Doubts {
 }
 
 impl Tree {
+    /// The chain's row once the volume has learnt of these rollbacks. `None` if the volume keeps no row for it.
+    pub fn doubts_after(&self, told: &ChainRollbacks, noticed: Epoch) -> Option<ChainDoubts> {
+        let mut known = self.writes_recorded_from.and(told.version.last_rollback())?;
+        let mut doubts = self.doubts.chains.get(&told.chain).cloned().unwrap_or_default();
+        for &Rollback { at, current_until, is_undone } in &told.rollbacks {
+            if at > doubts.known {
+                doubts.open.push(Doubt { before: at, noticed, cause: Cause::Rollback { current_until } });
+            }
+            let is_ended = |it: &&mut Doubt| is_undone && it.before == at && it.cause != Cause::Restore;
+            for doubt in doubts.open.iter_mut().filter(is_ended) {
+                if matches!(doubt.cause, Cause::Rollback { .. }) {
+                    known = told.version;
+                }
+                doubt.cause = Cause::UndoneRollback { current_until };
+            }
+        }
+        doubts.known = doubts.known.max(known);
+        Some(doubts)
+    }
+
     /// Takes account of the rollbacks that the volume [knows](Doubts::knows).
     pub fn verdict(&self, chain: ChainId, chunk: ChunkId) -> Verdict {
         let open =

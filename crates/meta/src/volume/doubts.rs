@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, InodeId, Moment, Rollback};
-use catena_wire::meta::{DoubtQuery, Error, Verdict};
+use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, InodeId, Moment};
+use catena_wire::meta::{DoubtQuery, Error, Unsynced, Verdict};
 
 use super::Volume;
 use super::inspections::Inspections;
@@ -58,28 +58,10 @@ impl Volume {
     /// Takes in what the manager has said. It is ignored until the volume has reached the cluster's format level.
     pub fn learn_rollbacks(&mut self, chains: Vec<ChainRollbacks>) {
         let noticed = self.next_epoch();
-        for ChainRollbacks { chain, version, rollbacks } in chains {
-            let Some(mut known) = self.tree.writes_recorded_from.and(version.last_rollback()) else {
-                continue;
-            };
+        for told in chains {
+            let Some(doubts) = self.tree.doubts_after(&told, noticed) else { continue };
+            let ChainRollbacks { chain, version, .. } = told;
             let stored = self.tree.doubts.chains.get(&chain);
-            let mut doubts = stored.cloned().unwrap_or_default();
-            for Rollback { at, current_until, is_undone } in rollbacks {
-                if at > doubts.known {
-                    doubts.open.push(Doubt { before: at, noticed, cause: Cause::Rollback { current_until } });
-                }
-                let undone = doubts
-                    .open
-                    .iter_mut()
-                    .filter(|doubt| is_undone && doubt.before == at && doubt.cause != Cause::Restore);
-                for doubt in undone {
-                    if matches!(doubt.cause, Cause::Rollback { .. }) {
-                        known = version;
-                    }
-                    doubt.cause = Cause::UndoneRollback { current_until };
-                }
-            }
-            doubts.known = doubts.known.max(known);
             // An earlier leader may have learnt of the rollback only just now.
             if stored != Some(&doubts) || !self.doubt_state.heard.contains_key(&chain) {
                 self.doubt_state.announced_by = Some(self.now.moment + STORAGE_LEASE_ENDS_AFTER);
@@ -107,10 +89,16 @@ impl Volume {
         }
     }
 
-    /// Lets the chunks that these inodes created be used as they are, in spite of the doubts up to `noticed`.
+    /// Lets the chunks that these inodes created be used as they are, in spite of the doubts up to `noticed`. A job that
+    /// is still writing such a file may have lost writes, and must learn of that before it publishes the file.
     pub(super) fn accept(&mut self, inodes: Vec<InodeId>, noticed: Epoch, closes_doubts: bool) {
         let noticed = noticed.min(self.tree.doubts.last_noticed());
-        for inode in inodes {
+        let others = self.tree.write_epochs.keys().filter(|_| closes_doubts);
+        let written = BTreeSet::from_iter(
+            others.chain(&inodes).copied().filter(|&it| self.has_writer_in_doubt(it, noticed)),
+        );
+        written.iter().for_each(|&inode| self.report_loss_to_writers(inode));
+        for inode in inodes.into_iter().chain(written) {
             let mut history = self.tree.write_histories.get(&inode).cloned().unwrap_or_default();
             if history.accepted >= noticed || self.tree.layouts_using(inode).next().is_none() {
                 continue;
@@ -122,6 +110,15 @@ impl Volume {
             self.set_needs_fence(inode, true);
         }
         self.close_doubts(|_, doubt| closes_doubts && doubt.noticed <= noticed);
+    }
+
+    /// A host that has a lease on the file syncs without asking meta, and learns of dropped writes from its next grant.
+    fn report_loss_to_writers(&mut self, inode: InodeId) {
+        self.record_dropped(inode, Unsynced::Writes);
+        let holders = self.leases.holders_of(inode, Right::Cached).chain(self.leases.owner(inode));
+        for client in Vec::from_iter(holders.filter(|&it| !self.tree.is_expired(it))) {
+            self.send_recall(inode, client, false, true);
+        }
     }
 
     pub(super) fn tick_doubts(&mut self) {

@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catena_types::{ChainId, ChainVersion, ChunkId, InodeId};
+use catena_types::{ChainId, ChainVersion, ChunkId, Epoch, InodeId};
 use catena_wire::meta::{Error, Reply, Serial, Verdict};
 
+use super::leases::Right;
 use super::waiters::Waiter;
 use super::writing::indexes;
 use super::{Attempt, AttemptError, Volume};
@@ -58,10 +59,38 @@ impl Volume {
             return Err(self.wait_for_time());
         }
         self.check_not_in_doubt(waiter, inode)?;
+        if self.has_accepted_loss(inode) {
+            return Err(Error::DroppedWrites.into());
+        }
+        let is_due_an_error = |&file: &InodeId| self.has_accepted_loss(file) && self.has_writer(file);
         Ok(Reply::NotInDoubt {
             knows_rollbacks: unknown.is_empty(),
-            has_doubts: self.tree.doubts.count() > 0,
+            has_doubts: self.tree.doubts.count() > 0 || self.tree.sync_states.keys().any(is_due_an_error),
         })
+    }
+
+    /// Whether a doubt up to `noticed` may cover writes of a host that is still writing the file.
+    pub(super) fn has_writer_in_doubt(&self, inode: InodeId, noticed: Epoch) -> bool {
+        let has_unpublished = |writer| {
+            self.tree.write_epochs[&inode].epoch < noticed && self.may_have_unsynced_writes(inode, writer)
+        };
+        let found = &self.doubt_state.inspections.found;
+        let is_intact = |site: &Site| {
+            found.get(site).is_some_and(|&(began, is_in_doubt)| began.0 > noticed.0 && !is_in_doubt)
+        };
+        self.has_writer(inode)
+            && (self.tree.writers_of(inode).any(has_unpublished)
+                || !self.tree.concerned_chunks(inode).iter().all(is_intact))
+    }
+
+    fn has_writer(&self, inode: InodeId) -> bool {
+        self.tree.is_being_written(inode) || self.leases.holders_of(inode, Right::Writer).next().is_some()
+    }
+
+    /// Whether the file has been accepted, and has dropped writes that no sync has reported.
+    fn has_accepted_loss(&self, inode: InodeId) -> bool {
+        self.sync_state(inode).dropped.is_some()
+            && self.tree.write_histories.get(&inode).is_some_and(|it| it.accepted > Epoch::default())
     }
 
     pub(super) fn check_not_in_doubt(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {

@@ -220,7 +220,7 @@ impl Cluster {
         self.world.coverage.add(Path::Trusted, !stuck.is_empty());
         self.destruction.trusted.extend(&stuck);
         planner.admin(&Admin::Trust(stuck), now);
-        let diverged = status.rolled_back.iter().filter(|chain| !chain.preserved_on.is_empty());
+        let diverged = status.diverged();
         planner.admin(&Admin::Resolve(diverged.map(|chain| chain.chain).collect(), Resolution::Discard), now);
     }
 }

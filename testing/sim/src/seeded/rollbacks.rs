@@ -114,7 +114,7 @@ impl Cluster {
             planner.admin(&order(vec![chain.chain]), now);
         }
         planner.admin(&Admin::TrustOlderCopies(unproven), now);
-        let diverged = status.rolled_back.iter().filter(|chain| !chain.preserved_on.is_empty());
+        let diverged = status.diverged();
         let resolution = self.world.dice.pick(&[Resolution::Merge, Resolution::Discard]);
         planner.admin(&Admin::Resolve(diverged.map(|chain| chain.chain).collect(), resolution), now);
     }

@@ -7,7 +7,7 @@ use catena_types::heartbeat::{
     ChainInventory, Grant, HEARTBEAT_INTERVAL, Heartbeat, Lineage, Note, PROBE_BYTES, PROBE_TIMEOUT, Probe,
     ProbeSubject, ReplicaNote, TargetReport,
 };
-use catena_types::{Chain, ChainId, FormatLevel, JoinStage, Moment, Release, TargetId, Version};
+use catena_types::{Chain, ChainId, FormatLevel, Moment, Release, TargetId, Version};
 use catena_wire::manager::{Admin, Drives, Response, Status, TargetStatus};
 
 use super::{ms, seconds};
@@ -581,7 +581,7 @@ impl Cluster {
                 && self.nodes[self.owner(tail.target)].speed_of(tail.target) > 0
                 && self.nodes[self.owner(tail.target)].state == State::Running
                 && !self.is_partitioned(index, self.owner(tail.target))
-                && (joiner.stage == JoinStage::Live || self.now - *since >= self.copy_time)
+                && (joiner.stage.is_live() || self.now - *since >= self.copy_time)
             {
                 let is_ahead = node.is_ahead && chain.unreconciled.contains(&joiner.member.target);
                 let outcome = if is_ahead { Note::Ahead } else { Note::CaughtUp };

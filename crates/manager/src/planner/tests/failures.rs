@@ -295,14 +295,14 @@ fn the_loss_of_a_rack_under_many_volumes_is_committed_in_batches_that_the_store_
     (0..60).for_each(|index| _ = cluster.add(&format!("rack-{}", index / 20), 4));
     cluster.until_replicated(seconds(60));
     cluster.planner.upgrade.level = catena_types::FormatLevel::NEWEST;
-    for volume in 0..4000 {
+    for volume in 0..8000 {
         cluster.planner.record_volume(volume, Lineage { lineage_id: 1, revision: 1 << 40 });
     }
     cluster.run(ms(100));
     // A slow store gathers the evictions into one batch.
     cluster.commit_time = ms(300);
     cluster.set(0..20, State::Killed);
-    cluster.until(seconds(60), |cluster| (0..20).all(|index| cluster.memberships(index) == 0));
+    cluster.until(seconds(10), |cluster| (0..20).all(|index| cluster.memberships(index) == 0));
 }
 
 #[test]

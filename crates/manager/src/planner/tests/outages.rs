@@ -2,7 +2,7 @@
 
 use catena_types::heartbeat::{BayInfo, NewestVersions, Note, TargetReport};
 use catena_types::{ChainId, ChainVersion, JoinStage, StagedVersions, Version};
-use catena_wire::manager::{Admin, Response, UnprovenChain};
+use catena_wire::manager::{Admin, Resolution, Response, UnprovenChain};
 
 use super::cluster::{Cluster, State};
 use super::{ms, seconds};
@@ -617,6 +617,15 @@ fn an_old_copy_that_is_ahead_does_not_hide_that_the_chain_may_have_lost_writes()
     assert!(cluster.status().possibly_rolled_back.contains(&CHAIN));
 }
 
+fn two_return_at_the_newest_level() -> (Cluster, [usize; 3]) {
+    let (mut cluster, members) = with_members(3);
+    let finalise = Admin::Finalise(catena_types::FormatLevel::NEWEST);
+    cluster.until(seconds(60), |cluster| cluster.planner.admin(&finalise, cluster.now) == Response::Done);
+    cluster.set(members, State::Killed);
+    members[..2].iter().for_each(|&index| reboot(&mut cluster, index));
+    (cluster, members)
+}
+
 /// The chain is trusted without its tail, which alone has a write that a later one had overtaken.
 fn trusted_without_an_overtaken_write() -> (Cluster, [usize; 3]) {
     trust_without_an_overtaken_write(two_return(3))
@@ -640,12 +649,8 @@ fn trust_without_an_overtaken_write(
 #[test]
 fn a_late_holder_that_has_committed_an_overtaken_write_is_kept_after_the_members_have_forgotten_the_gap() {
     for uncommitted in [vec![], vec![(CHAIN, version(8))]] {
-        let (mut cluster, members) = with_members(3);
-        let finalise = Admin::Finalise(catena_types::FormatLevel::NEWEST);
-        cluster.until(seconds(60), |cluster| cluster.planner.admin(&finalise, cluster.now) == Response::Done);
+        let (cluster, members) = two_return_at_the_newest_level();
         let holder = cluster.chain(CHAIN).tail().unwrap().target;
-        cluster.set(members, State::Killed);
-        members[..2].iter().for_each(|&index| reboot(&mut cluster, index));
         let (mut cluster, [head, middle, tail]) = trust_without_an_overtaken_write((cluster, members));
         for index in [head, middle] {
             cluster.nodes[index].highest = version(10);
@@ -661,26 +666,42 @@ fn a_late_holder_that_has_committed_an_overtaken_write_is_kept_after_the_members
             .for_each(|it| it.uncommitted = Some(uncommitted.clone()));
         reboot(&mut cluster, tail);
         cluster.run(seconds(15));
-        assert_eq!(cluster.chain(CHAIN).has_member(holder), !is_committed);
+        assert!(!cluster.chain(CHAIN).has_member(holder));
         let status = cluster.status();
         assert_eq!(status.rolled_back.iter().any(|it| !it.preserved_on.is_empty()), is_committed);
         assert!(is_committed || status.possibly_rolled_back.contains(&CHAIN), "nothing warns of the write");
     }
 }
 
-// Known issue: late-holder-is-compared-by-its-newest-version
 #[test]
-#[should_panic(expected = "its copy is overwritten")]
-fn a_late_holder_with_an_overtaken_write_is_kept_although_the_chain_has_been_written() {
-    let (mut cluster, [head, middle, tail]) = trusted_without_an_overtaken_write();
-    [head, middle].into_iter().for_each(|index| cluster.nodes[index].highest = version(10));
-    cluster.run(seconds(2));
-    reboot(&mut cluster, tail);
-    cluster.run(seconds(15));
-    assert!(
-        cluster.status().rolled_back.iter().any(|it| !it.preserved_on.is_empty()),
-        "its copy is overwritten"
-    );
+fn a_late_holder_with_a_write_that_it_has_only_staged_is_kept_although_the_chain_has_been_written() {
+    for (is_overtaken, resolution) in [(true, Resolution::Merge), (false, Resolution::Discard)] {
+        let (mut cluster, [head, middle, tail]) = two_return_at_the_newest_level();
+        let holder = cluster.chain(CHAIN).tail().unwrap().target;
+        if is_overtaken {
+            (cluster, _) = trust_without_an_overtaken_write((cluster, [head, middle, tail]));
+        } else {
+            cluster.nodes[tail].highest = version(9);
+            assert_waits(&mut cluster);
+            trust(&mut cluster);
+            cluster.until(seconds(8), |cluster| cluster.all_take_writes());
+        }
+        [head, middle].into_iter().for_each(|index| cluster.nodes[index].highest = version(10));
+        cluster.run(seconds(2));
+        reboot(&mut cluster, tail);
+        cluster.run(seconds(60));
+        assert!(!cluster.chain(CHAIN).has_member(holder), "its copy is overwritten");
+        assert!(!cluster.nodes[tail].discarded.contains(&(holder, CHAIN)));
+        let status = cluster.status();
+        assert!(status.possibly_diverged.iter().any(|it| it.chain == CHAIN) && status.rolled_back.is_empty());
+
+        cluster.nodes[tail].is_ahead = true;
+        order(&mut cluster, &Admin::Resolve(vec![CHAIN], resolution));
+        cluster.until(seconds(8), |cluster| match resolution {
+            Resolution::Merge => cluster.chain(CHAIN).head().is_some_and(|it| it.target == holder),
+            _ => cluster.nodes[tail].discarded.contains(&(holder, CHAIN)),
+        });
+    }
 }
 
 #[test]
