@@ -37,17 +37,11 @@ def start_unfinalised(lab: Lab) -> None:
 
 
 def finalise(lab: Lab) -> None:
-    wait_until(
-        lambda: lab.admin("upgrade finalise", check=False).status == 0,
-        "the level is raised",
-        60,
-    )
+    wait_until(lambda: lab.admin("upgrade finalise", check=False).status == 0, "the level is raised", 60)
 
 
 @known_issue("database-open-at-finalising-loses-commits")
-def test_shared_memory_from_before_finalising_reports_its_updaters_death(
-    lab: Lab,
-) -> None:
+def test_shared_memory_from_before_finalising_reports_its_updaters_death(lab: Lab) -> None:
     start_unfinalised(lab)
     write_file(lab.path(0, "shm"), bytes(PAGE))
     ours, theirs = map(opened, lab.paths("shm"))
@@ -70,9 +64,7 @@ def test_shared_memory_from_before_finalising_reports_its_updaters_death(
 
 
 @known_issue("status-omits-a-restore-before-finalising")
-def test_the_status_reports_a_file_that_a_restore_lost_before_finalising(
-    lab: Lab,
-) -> None:
+def test_the_status_reports_a_file_that_a_restore_lost_before_finalising(lab: Lab) -> None:
     start_unfinalised(lab)
     backup, store = lab.scratch / "backup", lab.flag("meta-0", "--store")
     write_file(lab.path(0, "file"), b"data" * PAGE)
@@ -80,20 +72,13 @@ def test_the_status_reports_a_file_that_a_restore_lost_before_finalising(
     os.truncate(lab.path(0, "file"), 1)
     os.truncate(lab.path(0, "file"), 2)
     lab.kill("meta-0")
-    listed = lab.admin(
-        "restore volume", "--from", backup, "--store", store, "--replace"
-    ).stdout
+    listed = lab.admin("restore volume", "--from", backup, "--store", store, "--replace").stdout
     assert "/file" in listed
     lab.do("start", "meta-0")
-    lab.admin("restore finish")
+    wait_until(lambda: lab.admin("restore finish", check=False).status == 0, "the restore is finished", 60)
     finalise(lab)
     lab.admin("accept", "--all")
     assert is_eio(attempt(read_file, lab.path(1, "file")))
-    wait_until(
-        lambda: "doubt" not in lab.admin("status", check=False).stdout,
-        "no file is in doubt",
-    )
-    is_reported = eventually(
-        lambda: lab.admin("status", check=False).status == DATA_LOST, 20
-    )
+    wait_until(lambda: "doubt" not in lab.admin("status", check=False).stdout, "no file is in doubt")
+    is_reported = eventually(lambda: lab.admin("status", check=False).status == DATA_LOST, 20)
     expect(is_reported, "the status reports no lost data")
