@@ -8,6 +8,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [Python: Ctrl-C can hide the loss that a directory's rename reports](ctrl-c-hides-a-loss-below-a-renamed-directory.md) | lost data |
+| [A database that was open when the upgrade was finalised can lose commits](database-open-at-finalising-loses-commits.md) | lost data |
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
@@ -28,6 +29,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [With conda's Python, the read proxy takes minutes to start](proxy-starts-slowly-without-close-range.md) | hang |
+| [A punch on a host that reaches no storage server blocks other hosts](punch-without-storage-blocks-other-hosts.md) | hang |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
@@ -46,6 +48,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
+| [The status omits files that a restore lost before the upgrade was finalised](status-omits-a-restore-before-finalising.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
 | [Files give `EIO` after two drives have lost writes, although the third has them all](two-old-copies-put-a-current-one-in-doubt.md) | broken promise |
 
