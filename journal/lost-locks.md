@@ -21,6 +21,12 @@ The check is in the client, after each wait for a lease and before each attempt 
 A write-back names no process. So the stores to every file that a holder has mapped or open for writing are dropped. The first version took any process that it could not inspect for a holder of all files.
 On a host with one such process, that dropped everybody's stores. Such a process counts only for the files that it opens or faults on.
 
+That rule failed a whole database for one sleeping process. A holder that has taken no page fault since the file's pages were dropped has stored nothing, so the file is spared until one does.
+Two finer tests were rejected. The holder's page tables prove nothing, since the kernel clears them before a drop's write-back. And the mount sees no fault on a page that a neighbour has already read.
+
+If the lock is in another volume, its session can run out while the data's goes on. The holder's stores then wait. Waiting for ever would hold up the next holder for the whole partition, and dropping them at once would lose stores in a mere outage of that volume.
+So they are dropped only if another host wants the file.
+
 ## Stores
 
 Making stores durable at an unlock looked sufficient, and is not. SQLite syncs its log, stores the index, unlocks, and ignores the unlock's result. If the partition falls in that unlock, the commit succeeds and the next writer overwrites it.

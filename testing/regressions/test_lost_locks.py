@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import sqlite3
+import struct
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from multiprocessing import Event
@@ -20,10 +21,12 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     read_file,
     wait_until,
     write_file,
 )
+from harness.files import checked, libc
 from harness.transfers import Ring, address
 from test_mapped_stores import opened
 
@@ -50,6 +53,15 @@ def take_and_release(path: Path, lock: Locker = fcntl.flock) -> None:
 
 @pytest.mark.parametrize("locked", ["file", "lock file", "nothing"])
 def test_a_killed_processs_ring_write_does_not_land_over_its_successors(lab: Lab, locked: str) -> None:
+    kill_in_a_ring_write(lab, locked, is_registered=False)
+
+
+@known_issue("late-change-escapes-a-lost-lock")
+def test_a_killed_processs_write_to_a_registered_file_does_not_land_late(lab: Lab) -> None:
+    kill_in_a_ring_write(lab, "nothing", is_registered=True)
+
+
+def kill_in_a_ring_write(lab: Lab, locked: str, is_registered: bool) -> None:
     if not Ring.is_allowed():
         pytest.skip("io_uring is not allowed")
     lab.up()
@@ -64,12 +76,20 @@ def test_a_killed_processs_ring_write_does_not_land_over_its_successors(lab: Lab
         lock(0)
         file, page = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_DIRECT), mmap.mmap(-1, PAGE)
         page.write(b"late")
+        ring, options = Ring(), Ring.REGISTERED_FILE * is_registered
+        if is_registered:
+            checked(libc.syscall(Ring.REGISTER, ring.descriptor, Ring.FILES, struct.pack("i", file), 1))
+            os.close(file)
+            file = 0
         while not must_pause.wait(0.01):
-            os.pwrite(file, b"0", PAGE)
+            if is_registered:
+                ring.call(Ring.WRITE, file, address(page), 1, PAGE, options=options)
+            else:
+                os.pwrite(file, b"0", PAGE)
             is_writing.set()
         is_writing.clear()
         is_cut_off.wait()
-        Ring().call(Ring.WRITE, file, address(page), PAGE)
+        ring.call(Ring.WRITE, file, address(page), PAGE, options=options)
 
     killed = in_process(job)
     assert is_writing.wait(60)
@@ -192,6 +212,29 @@ def test_a_former_holders_store_does_not_replace_the_next_holders_write(lab: Lab
     for name, mapping in zip(names, mappings, strict=True):
         synced, found = attempt(mapping.sync), read_file(lab.path(1, name))
         expect(is_eio(synced) and found == b"next", f"{name}: msync gives {synced}, and a read {found!r}")
+
+
+@pytest.mark.parametrize("is_lock_taken", [False, True])
+def test_a_holders_stores_wait_while_its_lock_in_another_volume_is_in_doubt(
+    lab: Lab, is_lock_taken: bool
+) -> None:
+    lab.up("--volumes=2")
+    here, there = lab.paths("data")
+    write_file(here, b"none")
+    fcntl.flock(opened(lab.path(0, "volume-1/lock")), fcntl.LOCK_EX)
+    mapping = Mapping(opened(here), 4)
+    os.stat(lab.path(1, "volume-1/lock"))
+    lab.do("cut", "mount-0", "--from", "meta-1")
+    wait_until(lambda: "session has expired" in lab.log("meta-1"), "the host's lease ends")
+    if is_lock_taken:
+        take_and_release(lab.path(1, "volume-1/lock"))
+        write_file(there, b"next", 0)
+    mapping.store(0, b"late")
+    sync = in_thread(mapping.sync).settle()
+    lab.do("heal", "mount-0")
+    synced, found = sync.outcome(), read_file(there)
+    is_right = is_eio(synced) and found == b"next" if is_lock_taken else (synced, found) == (None, b"late")
+    expect(is_right, f"msync gives {synced}, and a read {found!r}")
 
 
 def test_a_neighbours_new_lock_admits_no_other_processs_truncate(lab: Lab) -> None:

@@ -67,7 +67,7 @@ pub use handle::locks::{Lock, LockFamily};
 pub use handle::{Handle, OpenOptions};
 pub use handover::HandoverGuard;
 pub use interrupt::Interrupt;
-pub use lost_locks::{Caller, Inspector};
+pub use lost_locks::{Caller, Holders, Inspector};
 pub use names::Entry;
 pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
 pub use read::keeper::LeaseKeeper;

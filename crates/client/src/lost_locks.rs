@@ -4,9 +4,10 @@
 //!
 //! - No lock is granted through it.
 //! - The locked file is changed only under a new lock, by holders and by other processes alike.
-//! - If the lock was exclusive, its holders change no other file, and the stores to the files that they can map are dropped.
+//! - If the lock was exclusive, its holders change no other file, and the stores to the files that they can map are dropped. Such a
+//!   file is spared once its pages have gone, for as long as no holder takes a page fault, without which it can store nothing.
 //!
-//! While the session of an exclusive lock has run out, its holders' changes wait, whichever volume they are for.
+//! While the session of an exclusive lock has run out, its holders' changes and stores wait, whichever volume they are for.
 //!
 //! A call can wait through a whole partition, so it is checked after each wait for a lease or for meta. The thread that serves it
 //! knows its [`Caller`] for that, as it knows its [interrupt].
@@ -26,6 +27,7 @@ use crate::handle::locks::MAX_RELEASE_DELAY;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::recovery::{Saved, SavedLostLock, warn_if_unsaved};
+use crate::session::Session;
 use crate::{Client, Error, Handle, Result, interrupt};
 
 /// The thread that has asked for a change.
@@ -47,8 +49,19 @@ pub trait Inspector: Send + Sync {
     /// The files that the caller has mapped, or has open for writing.
     fn files_of(&self, caller: Caller) -> Option<HashSet<InodeId>>;
 
-    /// The files that the processes with this handle have mapped, or have open for writing.
-    fn files_of_holders(&self, inode: InodeId, handle: Handle) -> Option<HashSet<InodeId>>;
+    fn holders_of(&self, inode: InodeId, handle: Handle) -> Option<Holders>;
+
+    /// How many page faults the thread's process has taken, in any memory.
+    fn page_faults_of(&self, thread: u32) -> Option<u64>;
+}
+
+/// The processes that have one handle.
+#[derive(Default)]
+pub struct Holders {
+    /// The files that they have mapped, or have open for writing.
+    pub files: HashSet<InodeId>,
+    /// A thread of each, with its [page faults](Inspector::page_faults_of) so far.
+    pub page_faults: Vec<(u32, Option<u64>)>,
 }
 
 /// The open handles that have lost a lock.
@@ -62,8 +75,10 @@ pub(crate) struct LostLocks {
 struct LostLock {
     file: Arc<OpenFile>,
     was_exclusive: bool,
-    /// What its holders could map when that first mattered, which is before any of their page faults was answered.
-    mappable: OnceLock<HashSet<InodeId>>,
+    /// As they were when that first mattered, which is before any of their page faults was answered.
+    holders: OnceLock<Holders>,
+    /// Those of their files that have been without pages since then.
+    emptied: Mutex<HashSet<InodeId>>,
     /// What they have opened for writing, or read pages of, since the loss.
     opened: Mutex<HashSet<InodeId>>,
     _saved: Option<Saved<SavedLostLock>>,
@@ -79,10 +94,27 @@ impl LostLocks {
     }
 
     fn insert(&self, file: Arc<OpenFile>, was_exclusive: bool, _saved: Option<Saved<SavedLostLock>>) {
-        let (mappable, opened) = Default::default();
-        self.table
-            .lock()
-            .insert(file.handle, Arc::new(LostLock { file, was_exclusive, mappable, opened, _saved }));
+        let (holders, emptied, opened) = Default::default();
+        self.table.lock().insert(
+            file.handle,
+            Arc::new(LostLock { file, was_exclusive, holders, emptied, opened, _saved }),
+        );
+    }
+
+    /// Call when a file has no pages, and no write-backs.
+    pub fn record_emptied(&self, inode: InodeId) {
+        for lock in self.exclusive() {
+            if lock.holders.get().is_some_and(|it| it.files.contains(&inode)) {
+                lock.emptied.lock().insert(inode);
+            }
+        }
+    }
+
+    fn have_taken_no_page_fault(&self, holders: &Holders) -> bool {
+        let is_unchanged = |&(thread, count): &(u32, Option<u64>)| {
+            count.is_some() && count == self.inspector.get().and_then(|it| it.page_faults_of(thread))
+        };
+        !holders.page_faults.is_empty() && holders.page_faults.iter().all(is_unchanged)
     }
 
     fn exclusive(&self) -> Vec<Arc<LostLock>> {
@@ -257,21 +289,57 @@ impl Core {
     /// Whether a store to the file may be that of a process that has lost an exclusive lock. A write-back does not tell whose it is.
     /// No inode may be locked.
     pub fn bars_stores(&self, inode: InodeId) -> bool {
-        let inspect = |file: &OpenFile| {
-            let found = self
-                .lost_locks
-                .inspector
-                .get()
-                .and_then(|it| it.files_of_holders(file.inode.id, file.handle));
-            let writable = || self.handles.list().into_iter().filter(|(_, _, options)| options.write);
-            found.unwrap_or_else(|| writable().map(|(_, inode, _)| inode).collect())
-        };
         let bars = |lock: &Arc<LostLock>| {
-            lock.mappable.get_or_init(|| inspect(&lock.file)).contains(&inode)
+            let holders = lock.holders.get_or_init(|| self.holders_of(&lock.file));
+            let was_emptied = lock.emptied.lock().contains(&inode);
+            holders.files.contains(&inode)
+                && !(was_emptied && self.lost_locks.have_taken_no_page_fault(holders))
                 || lock.opened.lock().contains(&inode)
         };
         // Every lock's holders must be inspected, even if the first lock decides the answer.
         self.lost_locks.exclusive().into_iter().filter(bars).count() > 0
+    }
+
+    fn holders_of(&self, file: &OpenFile) -> Holders {
+        let found = self.lost_locks.inspector.get().and_then(|it| it.holders_of(file.inode.id, file.handle));
+        found.unwrap_or_else(|| {
+            let writable = self.handles.list().into_iter().filter(|(_, _, options)| options.write);
+            Holders { files: writable.map(|(_, inode, _)| inode).collect(), ..Holders::default() }
+        })
+    }
+
+    /// Call before stores are applied. Waits while they may be those of a process whose exclusive lock on another volume is in doubt.
+    /// Fails if another host wants the file meanwhile, since that may be the lock's next holder.
+    pub fn await_locks_in_doubt(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
+        let is_in_doubt = |session: &Session| session.volume != inode.session.volume && !session.is_valid();
+        if !self.has_used_locks.load(SeqCst) || !self.sessions.all().iter().any(|it| is_in_doubt(it)) {
+            return Ok(());
+        }
+        let users = state.stores.users.clone();
+        let may_guard = |lock: &OpenFile| {
+            let is_exclusive = lock.inode.state.lock().locks.is_exclusive_through(lock.handle);
+            is_exclusive && {
+                // A holder may have unmapped and closed the file by now.
+                let (holders, inspector) = (self.holders_of(lock), self.lost_locks.inspector.get());
+                let has_used = |&(thread, _): &(u32, Option<u64>)| {
+                    let caller = Caller { thread, user: 0 };
+                    users.iter().any(|&user| inspector.is_none_or(|it| it.has_thread(caller, user)))
+                };
+                holders.files.contains(&inode.id) || holders.page_faults.iter().any(has_used)
+            }
+        };
+        for lock in self.handles.all() {
+            let session = &lock.inode.session;
+            if is_in_doubt(session) && Guard::unlocked(state, || may_guard(&lock)) {
+                inode.wait_while(state, |state| {
+                    is_in_doubt(session) && session.check_alive().is_ok() && !state.pages.are_leaving()
+                })?;
+                if is_in_doubt(session) || self.lost_locks.contains(lock.handle) {
+                    return Err(Error::io("these stores may have been made under a lock that is lost"));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Call before any change to a file's bytes or names. If this host has lost a lock on that file, the caller may be a child of the

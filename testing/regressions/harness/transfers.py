@@ -22,9 +22,10 @@ def address(buffer: mmap.mmap) -> int:
 class Ring:
     """An io_uring for one call at a time. If it `polls`, a thread of the kernel's submits the calls."""
 
-    SETUP, ENTER = 425, 426
+    SETUP, ENTER, REGISTER = 425, 426, 427
+    FILES = 2
     READ, WRITE = 22, 23
-    BY_WORKER = 0x10
+    REGISTERED_FILE, BY_WORKER = 0x1, 0x10
 
     def __init__(self, polls: bool = False) -> None:
         parameters = ctypes.create_string_buffer(struct.pack("8xI4xI", 2 * polls, polls), 120)

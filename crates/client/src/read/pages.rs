@@ -199,6 +199,9 @@ impl PageLease {
         core.lease_for_pages(inode, state).map_err(Error::for_open_file)?;
         core.check_mapping(state)?;
         state.record_mapped();
+        if !state.may_have_stores() {
+            core.lost_locks.record_emptied(inode.id);
+        }
         let (pages, now) = (&mut state.pages, Moment::now());
         pages.are_all_pending |= !pages.may_exist;
         pages.may_exist = true;

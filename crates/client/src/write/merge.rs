@@ -336,6 +336,7 @@ impl Core {
         let inode = &file.inode;
         let is_busy = |state: &State| state.owner.as_ref().is_some_and(|owner| owner.is_committing);
         let mut reserved: Option<Credit> = None;
+        self.await_locks_in_doubt(inode, state)?;
         while state.may_apply_write_backs() {
             file.check_writes(state)?;
             let range = offset..end.min(state.attributes.size);

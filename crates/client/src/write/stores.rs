@@ -133,8 +133,10 @@ impl Core {
             .dropped_at()
             .filter(|_| state.stores.is_mapped || state.stores.has_had_write_backs());
         let is_locked = state.locks.holds_any() || !state.locks.unlocking.is_empty();
-        if is_locked && dropped_at > state.stores.reported_drop {
-            Guard::unlocked(state, || self.report_mapping(inode, MappingReport::LostStores))?;
+        if is_locked
+            && dropped_at > state.stores.reported_drop
+            && Guard::unlocked(state, || self.report_mapping(inode, MappingReport::LostStores))?
+        {
             state.stores.reported_drop = dropped_at;
         }
         Ok(dropped_at)
@@ -226,20 +228,22 @@ impl Core {
             && state.stores.is_mapped
             && state.stores.announced_in != tenure
             && state.locks.handles_with_parts().next().is_some()
+            && Guard::unlocked(state, || self.report_mapping(inode, MappingReport::Mapped))?
         {
-            Guard::unlocked(state, || self.report_mapping(inode, MappingReport::Mapped))?;
             state.stores.announced_in = tenure;
         }
         Ok(())
     }
 
-    pub fn report_mapping(&self, inode: &Inode, report: MappingReport) -> Result<()> {
+    /// Returns false if the format level does not allow the report yet.
+    pub fn report_mapping(&self, inode: &Inode, report: MappingReport) -> Result<bool> {
         // The level comes with the table.
         inode.session.wait_for_table()?;
-        if self.io.chunks.format_level().allows(Feature::LockedMappings) {
+        let is_allowed = self.io.chunks.format_level().allows(Feature::LockedMappings);
+        if is_allowed {
             inode.session.call(Operation::ReportMapping { inode: inode.id, report })?;
         }
-        Ok(())
+        Ok(is_allowed)
     }
 
     /// Fails while a descriptor that has lost stores to the file keeps a lock on a part of it.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use catena_client::{Caller, Handle, InodeId, Inspector};
+use catena_client::{Caller, Handle, Holders, InodeId, Inspector};
 
 use crate::fuse::abi::InHeader;
 use crate::fuse::{Inspections, processes};
@@ -28,18 +28,26 @@ impl Inspector for ProcInspector {
         Some(files.into_iter().map(InodeId).collect())
     }
 
-    fn files_of_holders(&self, inode: InodeId, handle: Handle) -> Option<HashSet<InodeId>> {
+    fn page_faults_of(&self, thread: u32) -> Option<u64> {
+        self.0.run_for(0, move || processes::page_faults(thread))
+    }
+
+    fn holders_of(&self, inode: InodeId, handle: Handle) -> Option<Holders> {
         self.0.run_for(0, move || {
-            let mut files = HashSet::new();
+            let mut holders = Holders::default();
             for thread in processes::all().ok()? {
-                match processes::handles_of(thread, inode.0) {
+                let is_certain = match processes::handles_of(thread, inode.0) {
                     Ok(handles) if !handles.contains(&handle.0) => continue,
                     // Most such processes never use the mount. One that does counts as a holder when it opens a file or reads a page.
                     Err(_) if processes::is_hidden(thread) => continue,
-                    _ => {}
-                }
+                    handles => handles.is_ok(),
+                };
                 match processes::mappable_files(thread) {
-                    Ok(mappable) => files.extend(mappable.into_iter().map(InodeId)),
+                    Ok(mappable) if mappable.is_empty() && !is_certain => {}
+                    Ok(mappable) => {
+                        holders.files.extend(mappable.into_iter().map(InodeId));
+                        holders.page_faults.push((thread, processes::page_faults(thread)));
+                    }
                     Err(_) if processes::is_exiting(thread) => {}
                     Err(error) => {
                         tracing::warn!(thread, "cannot tell whether a process has lost a lock: {error}");
@@ -47,7 +55,7 @@ impl Inspector for ProcInspector {
                     }
                 }
             }
-            Some(files)
+            Some(holders)
         })
     }
 }

@@ -38,6 +38,13 @@ pub fn are_siblings(thread: u32, other: u32) -> bool {
     std::fs::exists(format!("/proc/{thread}/task/{other}")).unwrap_or(true)
 }
 
+/// The minor and major page faults of the thread's process, and of the children that it has waited for.
+pub fn page_faults(thread: u32) -> Option<u64> {
+    let stat = std::fs::read(format!("/proc/{thread}/stat")).ok()?;
+    let stat = String::from_utf8_lossy(&stat);
+    stat.rsplit_once(')')?.1.split_whitespace().skip(7).take(4).map(|count| count.parse::<u64>().ok()).sum()
+}
+
 fn status_field(thread: u32, name: &str) -> Option<String> {
     let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
     String::from_utf8_lossy(&status).lines().find_map(|line| Some(line.strip_prefix(name)?.trim().into()))
