@@ -1,6 +1,6 @@
 # A job's log fails for good after its host has paused
 
-**Status:** open. **Kind:** broken promise. **Area:** writes, locks and syncs.
+**Status:** partly fixed. **Kind:** broken promise. **Area:** writes, locks and syncs.
 
 **How it showed.** A mount was frozen for 13 s while another host ran `ls -l`. The job lost its last lines, and every later write to its standard output gave `EIO`.
 A job cannot open that again. After a host's death, RocksDB likewise never restarted: it renames its old log, gets `EIO`, and nothing says that `sync FILE` is the cure.
@@ -9,6 +9,11 @@ A job cannot open that again. After a host's death, RocksDB likewise never resta
 
 **Cause.** A log has the rules of a checkpoint, for which any lost write must stop both the writer and the rename.
 
-**Fix.** None has been built. If only appends were lost, report the loss once and let the descriptor go on. Name the file and the cure in the mount's log.
+**Fix.** Once a write or a sync through a descriptor has reported a lost lease, appends through it go on. They replace nothing. Its syncs and its `close` still fail, so a checkpoint cannot pass for complete.
 
-**Test.** `test_a_log_can_be_appended_to_again_after_its_loss_has_been_reported` in `testing/regressions/test_unsaved_writes.py` is expected to fail.
+**Cost.** A program that ignores the error gets a file that lacks bytes in the middle, rather than at the end.
+
+**Still open.** A log that was opened without `O_APPEND`, as by the shell's `>`, still fails. Its next write would leave zeros, or replace another host's bytes. Synchronous appends and those of over 16 MiB fail too.
+RocksDB still needs `sync FILE` after a host's death, since its rename looks like that of a checkpoint.
+
+**Test.** `test_a_log_can_be_appended_to_again_after_its_loss_has_been_reported`, and `test_a_log_without_o_append_can_be_written_again`, which is expected to fail, in `testing/regressions/test_unsaved_writes.py`.

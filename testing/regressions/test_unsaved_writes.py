@@ -8,6 +8,7 @@ import threading
 import time
 from pathlib import Path
 
+import pytest
 from harness import (
     MIB,
     PAGE,
@@ -156,15 +157,31 @@ def test_a_neighbours_lock_does_not_let_a_former_holder_truncate_by_path(lab: La
     expect((found := attempt(read_file, there)) == NEW, f"the next holder's write reads {found!r}")
 
 
-@known_issue("log-fails-for-good-after-a-pause")
-def test_a_log_can_be_appended_to_again_after_its_loss_has_been_reported(lab: Lab) -> None:
+def lose_a_line(lab: Lab, flags: int) -> int:
     lab.up()
     here, there = lab.paths("log")
-    log = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    log = os.open(here, os.O_WRONLY | os.O_CREAT | flags)
     os.write(log, b"first\n")
     lab.do("pause", "mount-0")
     in_thread(there.stat).result()
     lab.do("resume", "mount-0")
     in_thread(os.listdir, here.parent).result()
-    attempt(os.fsync, log)
+    return log
+
+
+@known_issue("log-fails-for-good-after-a-pause")
+def test_a_log_without_o_append_can_be_written_again(lab: Lab) -> None:
+    log = lose_a_line(lab, 0)
+    expect(eventually(lambda: attempt(os.write, log, b"next\n") == 5, 5), "every later write fails")
+
+
+@pytest.mark.parametrize("syncs", [True, False])
+def test_a_log_can_be_appended_to_again_after_its_loss_has_been_reported(lab: Lab, syncs: bool) -> None:
+    log, there = lose_a_line(lab, os.O_APPEND), lab.path(1, "log")
+    report = attempt(os.fsync, log) if syncs else attempt(os.write, log, b"refused\n")
+    expect(isinstance(report, OSError), "the loss is not reported")
     expect(eventually(lambda: attempt(os.write, log, b"next\n") == 5, 5), "every later append fails")
+    expect(read_file(there) == b"next\n", f"the log has {read_file(there)!r}")
+    fcntl.fcntl(log, fcntl.F_SETFL, 0)
+    outcomes = [attempt(os.pwrite, log, b"late", 0), attempt(os.fsync, log), attempt(os.close, log)]
+    expect(all(isinstance(it, OSError) for it in outcomes), f"pwrite, fsync and close give {outcomes}")

@@ -159,6 +159,7 @@ impl Client {
         // A caller that is being killed will not see the error.
         if clears_loss && interrupt::check().is_ok() {
             state.errors.record_reported();
+            file.record_report(state);
             state.save();
             if let Ok(Some(serial)) = dropped {
                 let operation = Operation::ClearDroppedWrites { inode: inode.id, serial };

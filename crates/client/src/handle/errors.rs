@@ -70,6 +70,10 @@ impl FileErrors {
         self.fail(meta::Error::Revoked.into());
     }
 
+    pub fn is_latest_a_loss(&self) -> bool {
+        self.latest.as_ref().is_some_and(|error| error.is(meta::Error::Revoked))
+    }
+
     /// Records that the latest failure dropped writes that had already returned.
     pub fn record_dropped_writes(&mut self) {
         self.unreported.clone_from(&self.latest);

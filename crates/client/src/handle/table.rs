@@ -30,6 +30,8 @@ pub(crate) struct OpenFile {
     pub options: OpenOptions,
     /// The handle reports only the errors that the inode has gained since this snapshot.
     errors_at_open: ErrorCounts,
+    /// The same for its appends, once a call through it has reported the loss of a lease. A successor reports that again.
+    errors_at_report: Mutex<Option<ErrorCounts>>,
     /// The latest loss of any host's writes that the handle need not report.
     pub known_loss: Mutex<Serial>,
     pub may_have_written: std::sync::atomic::AtomicBool,
@@ -56,6 +58,7 @@ impl OpenFile {
             inode,
             options: OpenOptions { write, sync, ..OpenOptions::default() },
             errors_at_open,
+            errors_at_report: Mutex::default(),
             known_loss: Mutex::default(),
             may_have_written: is_inherited.into(),
             saved_known_loss: Mutex::default(),
@@ -148,6 +151,19 @@ impl OpenFile {
 
     pub fn check_writes(&self, state: &State) -> Result<()> {
         state.errors.check_writes_since(&self.errors_at_open)
+    }
+
+    /// Call when a write or a sync fails with the inode's latest error.
+    pub fn record_report(&self, state: &State) {
+        if self.has_lost_file(state) {
+            *self.errors_at_report.lock() = state.errors.is_latest_a_loss().then(|| state.errors.counts());
+        }
+    }
+
+    /// A job cannot open its log again, so appends go on once it has been told of a lost lease. They replace nothing, and its syncs
+    /// and its close still fail.
+    pub fn check_appends(&self, state: &State) -> Result<()> {
+        state.errors.check_writes_since(&self.errors_at_report.lock().unwrap_or(self.errors_at_open))
     }
 
     /// For sync and close: also fails with an error that no sync has reported yet.

@@ -48,34 +48,41 @@ impl Client {
         {
             return Err(Errno::OPNOTSUPP.into());
         }
-        self.change(handle, |file| {
-            if keeper.as_ref().is_some_and(|keeper| keeper.inode() != file.inode.id) {
-                return Err(Errno::BADF.into());
-            }
-            let range = range_of(offset, length)?;
-            if mode.contains(FallocateFlags::PUNCH_HOLE) {
-                self.core.deallocate(&file.inode, &range)?;
-            } else {
-                self.core.preallocate(&file.inode, &range)?;
-                // Holes inside the file are padded only once this client has fetched the new attributes. A plain `fallocate`
-                // does that when it sets the size.
-                let is_inside = range.start < file.inode.state.lock().attributes.size;
-                if !action.is_empty() || (mode == KEEP_SIZE && is_inside) {
-                    self.core.status(&file.inode).map_err(Error::after_partial_change)?;
+        self.change(
+            handle,
+            || false,
+            |file| {
+                if keeper.as_ref().is_some_and(|keeper| keeper.inode() != file.inode.id) {
+                    return Err(Errno::BADF.into());
                 }
-            }
-            let min_size = if mode.contains(KEEP_SIZE) { 0 } else { range.end };
-            if !action.is_empty() {
-                let is_punch = mode.contains(FallocateFlags::PUNCH_HOLE);
-                self.core.zero_range(file, range, is_punch, min_size, keeper)?;
-            } else if !mode.contains(KEEP_SIZE) {
-                file.check_writes(&*file.lock_in_valid_session()?)?;
-                let changes =
-                    meta::AttributeChanges { size: Some(min_size), only_grow: true, ..Default::default() };
-                self.core.change_attributes(&file.inode, Some(file), changes)?;
-            }
-            Ok(())
-        })
+                let range = range_of(offset, length)?;
+                if mode.contains(FallocateFlags::PUNCH_HOLE) {
+                    self.core.deallocate(&file.inode, &range)?;
+                } else {
+                    self.core.preallocate(&file.inode, &range)?;
+                    // Holes inside the file are padded only once this client has fetched the new attributes. A plain `fallocate`
+                    // does that when it sets the size.
+                    let is_inside = range.start < file.inode.state.lock().attributes.size;
+                    if !action.is_empty() || (mode == KEEP_SIZE && is_inside) {
+                        self.core.status(&file.inode).map_err(Error::after_partial_change)?;
+                    }
+                }
+                let min_size = if mode.contains(KEEP_SIZE) { 0 } else { range.end };
+                if !action.is_empty() {
+                    let is_punch = mode.contains(FallocateFlags::PUNCH_HOLE);
+                    self.core.zero_range(file, range, is_punch, min_size, keeper)?;
+                } else if !mode.contains(KEEP_SIZE) {
+                    file.check_writes(&*file.lock_in_valid_session()?)?;
+                    let changes = meta::AttributeChanges {
+                        size: Some(min_size),
+                        only_grow: true,
+                        ..Default::default()
+                    };
+                    self.core.change_attributes(&file.inode, Some(file), changes)?;
+                }
+                Ok(())
+            },
+        )
     }
 }
 

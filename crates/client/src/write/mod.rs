@@ -147,21 +147,25 @@ impl KernelOffset<'_> {
 impl Client {
     /// Writes all of `bytes`, or fails.
     pub fn write(&self, handle: Handle, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.change(handle, |file| {
-            let mut range = range_of(offset, bytes.len() as u64)?;
-            let is_long = bytes.len() > MAX_STEP_BYTES && self.may_end_by(handle, range.end)?;
-            let _long_write = is_long.then(|| self.begin_long_write(handle, None)).transpose()?;
-            while !range.is_empty() {
-                let max_end = range.start + MAX_STEP_BYTES as u64;
-                let end = if range.end <= max_end { range.end } else { max_end / CHUNK * CHUNK };
-                let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
-                self.core
-                    .write_copy(file, Position::At(range.start), step)
-                    .map_err(|error| error.after_change_if(range.start > offset))?;
-                range.start = end;
-            }
-            Ok(())
-        })
+        self.change(
+            handle,
+            || false,
+            |file| {
+                let mut range = range_of(offset, bytes.len() as u64)?;
+                let is_long = bytes.len() > MAX_STEP_BYTES && self.may_end_by(handle, range.end)?;
+                let _long_write = is_long.then(|| self.begin_long_write(handle, None)).transpose()?;
+                while !range.is_empty() {
+                    let max_end = range.start + MAX_STEP_BYTES as u64;
+                    let end = if range.end <= max_end { range.end } else { max_end / CHUNK * CHUNK };
+                    let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
+                    self.core
+                        .write_copy(file, Position::At(range.start), step)
+                        .map_err(|error| error.after_change_if(range.start > offset))?;
+                    range.start = end;
+                }
+                Ok(())
+            },
+        )
     }
 
     /// An append, or a write of at most 16 MiB.
@@ -180,7 +184,9 @@ impl Client {
         } else {
             return Err(Errno::INVAL.into());
         };
-        self.change(handle, |file| {
+        let ends_with_sync = write_options.ends_with_sync;
+        let is_plain_append = || !ends_with_sync && (kernel_offset.write_kind)() == WriteKind::Append;
+        self.change(handle, is_plain_append, |file| {
             write_options.accepted.take_if(|_| file.options.sync || write_options.ends_with_sync);
             self.core.write(file, position, bytes, write_options).map(drop)
         })
@@ -188,18 +194,34 @@ impl Client {
 
     /// Writes at the true end of the file, in one piece whoever else appends, and returns where that was.
     pub fn append(&self, handle: Handle, bytes: &[u8]) -> Result<u64> {
-        self.change(handle, |file| match bytes.len() {
-            0 => Ok(self.core.status(&file.inode)?.size),
-            1..=MAX_STEP_BYTES => self.core.write_copy(file, Position::End, bytes),
-            _ => self.core.write(file, Position::End, bytes, WriteOptions::default()),
-        })
+        self.change(
+            handle,
+            || false,
+            |file| match bytes.len() {
+                0 => Ok(self.core.status(&file.inode)?.size),
+                1..=MAX_STEP_BYTES => self.core.write_copy(file, Position::End, bytes),
+                _ => self.core.write(file, Position::End, bytes, WriteOptions::default()),
+            },
+        )
     }
 
-    fn change<T>(&self, handle: Handle, change: impl FnOnce(&OpenFile) -> Result<T>) -> Result<T> {
+    fn change<T>(
+        &self,
+        handle: Handle,
+        is_plain_append: impl FnOnce() -> bool,
+        change: impl FnOnce(&OpenFile) -> Result<T>,
+    ) -> Result<T> {
         let file = self.core.handles.writable(handle)?;
         self.core.check_running()?;
         let mut state = file.inode.state.lock();
-        file.check_writes(&state)?;
+        if let Err(error) = file.check_writes(&state)
+            && (file.options.sync
+                || file.check_appends(&state).is_err()
+                || !Guard::unlocked(&mut state, is_plain_append))
+        {
+            file.record_report(&state);
+            return Err(error);
+        }
         self.core.check_no_lost_lock(&mut state, Some(handle))?;
         drop(state);
         file.may_have_written.store(true, Relaxed);
@@ -243,11 +265,17 @@ struct Write<'caller> {
     recalls: u32,
     /// The write has given up an ownership with a dirty tail, so that meta would try the trim again.
     has_asked_for_trim: bool,
+    /// It is an append through a handle that has reported a lost lease.
+    resumes_a_log: bool,
 }
 
 impl Write<'_> {
     fn is_synchronous(&self) -> bool {
         self.file.options.sync || self.write_options.ends_with_sync || self.must_commit
+    }
+
+    fn check_errors(&self, state: &State) -> Result<()> {
+        if self.resumes_a_log { self.file.check_appends(state) } else { self.file.check_writes(state) }
     }
 
     fn unsynced(&self) -> Unsynced {
@@ -283,6 +311,9 @@ impl Core {
         if state.writer_reports.is_closed() {
             file.inode.become_writer(state)?;
         }
+        let resumes_a_log = file.check_writes(state).is_err()
+            && matches!(position, Position::FromKernel(it) if Guard::unlocked(state, it.write_kind) == WriteKind::Append)
+            && !state.long_appends.is_through(file.handle);
         let progress = Progress::default();
         let mut write = Write {
             file,
@@ -296,6 +327,7 @@ impl Core {
             must_commit: false,
             recalls: 0,
             has_asked_for_trim: false,
+            resumes_a_log,
         };
         let is_part = state.long_appends.is_through(file.handle);
         if is_part {
@@ -316,7 +348,7 @@ impl Core {
         let offset = outcome.map_err(|error| error.after_change_if(has_begun))?;
         if write.must_commit {
             self.committing(&file.inode, state, Self::sync).map_err(Error::after_partial_change)?;
-            file.check_writes(state)?;
+            write.check_errors(state)?;
         }
         let end = write.position.offset().map(|offset| offset + write.bytes.len() as u64);
         let size = state.attributes.size;
@@ -337,7 +369,7 @@ impl Core {
                 return self.append_whole(file, state, write.bytes, write.write_options.zero_copy);
             }
             self.lease_to_buffer(&file.inode, state, write.want, write.unsynced())?;
-            file.check_writes(state)?;
+            write.check_errors(state)?;
             if crate::lost_locks::check_caller_unlocking(state)? {
                 continue;
             }
