@@ -25,7 +25,6 @@ OLD, NEW, USER = b"old", b"new", 5001
 SYNC_FILE_RANGE_WRITE = 2
 
 
-@known_issue("owner-buffers-before-a-writer-has-rejoined", sometimes=True)
 def test_a_write_beside_another_writer_is_durable_just_after_a_failover(lab: Lab) -> None:
     lab.up()
     write_file(lab.path(0, "table"), OLD)

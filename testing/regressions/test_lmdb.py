@@ -86,3 +86,23 @@ def test_a_process_that_has_met_the_last_user_of_lost_stores_cannot_join(lab: La
     attempt(os.close, old)
     steps.wait()
     expect(is_eio(late.result()), "the process uses the memory as it is")
+
+
+def test_readers_go_on_after_a_partition_in_which_another_host_has_only_listed_the_files(lab: Lab) -> None:
+    def read_twice() -> bool:
+        assert 0 in (database := Lmdb(lab.path(0), READ_ONLY))
+        has_read.set()
+        has_healed.wait()
+        return 0 in database
+
+    lab.up()
+    has_read, has_healed = Event(), Event()
+    in_process(lambda: Lmdb(lab.path(0)).add(0)).result()
+    reader = in_process(read_twice)
+    assert has_read.wait(60)
+    with partition(lab):
+        lab.run("ls", "-l", lab.path(1))
+    outcomes = [in_process(missing, lab.path(0), range(1)).outcome()]
+    has_healed.set()
+    outcomes.append(reader.outcome())
+    expect(outcomes == [[], True], f"a new reader and the old one give {outcomes}")

@@ -79,6 +79,8 @@ def inject(lab: Lab, fault: str) -> None:
     lab.do(fault, "mount-0")
     wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
     lab.run("ls", "-lR", lab.path(1), check=False)
+    for memory in *lab.path(1).glob("*/*-shm"), *lab.path(1).glob("*/lock.mdb"):
+        attempt(read_file, memory)  # A listing does not take these from the host.
     lab.do("heal" if fault == "cut" else "start", "mount-0")
 
 

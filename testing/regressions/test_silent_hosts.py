@@ -77,17 +77,33 @@ def test_a_dead_hosts_deleted_file_makes_room_for_another_volume(lab: Lab) -> No
 
 
 @known_issue("directory-rename-ignores-losses")
+def test_a_directorys_rename_reports_a_dead_hosts_stores(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("draft/shard")
+    here.parent.mkdir()
+    write_file(there, b"synced")
+    Mapping(opened(here), 6).store(0, b"stored")
+    lab.kill("mount-0")
+    found, renamed = read_file(there), attempt(os.rename, there.parent, lab.path(1, "final"))
+    expect(is_eio(renamed), f"the directory is published with {found!r}")
+
+
 def test_a_directorys_rename_reports_another_hosts_dropped_stores(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("draft/shard")
     here.parent.mkdir()
     write_file(there, b"synced")
-    (mapping := Mapping(opened(here), 6)).store(0, b"stored")
+    (mapping := Mapping(file := opened(here), 6)).store(0, b"stored")
     with partition(lab):
         write_file(there, b"theirs", 0)
     wait_until(lambda: "unsynced writes are lost" in lab.log("mount-0"), "the stores are dropped")
     mapping.unmap()
+    attempt(os.close, file)
+    attempt(os.close, opened(here))  # The kernel fails the first close by itself.
     expect(is_eio(attempt(os.rename, there.parent, lab.path(1, "final"))), "the directory is published")
+    expect(attempt(os.rename, there.parent, lab.path(1, "final")) is None, "a repeat fails")
+    wait_until(lambda: attempt(os.fsync, opened(lab.path(0, "final/shard"))) is None, "a sync clears the error")
+    expect(attempt(os.rename, lab.path(1, "final"), there.parent) is None, "the loss is reported again")
 
 
 @known_issue("open-file-is-deleted-under-a-silent-host")

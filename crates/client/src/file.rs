@@ -173,6 +173,7 @@ impl Client {
         } else if let (Ok(Some(serial)), Ok(())) = (&dropped, interrupt::check()) {
             *file.known_loss.lock() = *serial;
         }
+        self.core.update_loss_at_meta(inode, state);
         outcome?;
         dropped?.map_or(Ok(()), |_| Err(meta::Error::DroppedWrites))?;
         self.core.check_not_in_doubt(inode, state)
@@ -352,6 +353,7 @@ impl Core {
             core.sync_to_close(inode, state, closing)
         })?;
         file.inode.withdraw_as_writer(state);
+        self.update_loss_at_meta(&file.inode, state);
         file.check_safe(state)?;
         if vouches_for_writes { self.check_not_in_doubt(&file.inode, state) } else { Ok(()) }
     }

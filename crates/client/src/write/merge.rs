@@ -287,6 +287,10 @@ impl Core {
                 finish(inode, state, count, if count == 0 { Ok(()) } else { Err(error) });
             }
         }
+        if state.errors.has_unreported() {
+            let (core, inode) = (self.clone(), inode.clone());
+            self.tasks.run(move || core.update_loss_at_meta(&inode, &mut inode.state.lock()));
+        }
         // The next lease comes only after the other hosts' stores.
         let Some(round) = state.write_backs.readers_wait else { return };
         if state.owner.is_some()

@@ -37,6 +37,8 @@ pub(crate) struct Stores {
     announced_in: Option<u64>,
     /// When the latest writes were dropped of which meta has been told.
     reported_drop: Option<Moment>,
+    /// Meta has been told that no sync has reported the dropped stores.
+    is_loss_at_meta: bool,
     /// The latest threads to open the file for writing or to read its pages. They may have unmapped it by the time that they unlock.
     pub users: Vec<u32>,
     /// A predecessor has dropped writes at this time, and whose they were is unknown.
@@ -233,6 +235,20 @@ impl Core {
             state.stores.announced_in = tenure;
         }
         Ok(())
+    }
+
+    /// Tells meta whether the file has dropped stores that no sync has reported, if that has changed. Other hosts' renames of its
+    /// directory then report them.
+    pub fn update_loss_at_meta(&self, inode: &Inode, state: &mut Guard<'_>) {
+        let has_loss = |state: &State| state.stores.has_had_write_backs() && state.errors.has_unreported();
+        while let is_unreported = has_loss(state)
+            && is_unreported != state.stores.is_loss_at_meta
+            && let report =
+                if is_unreported { MappingReport::UnreportedLoss } else { MappingReport::ReportedLoss }
+            && Guard::unlocked(state, || self.report_mapping(inode, report)) == Ok(true)
+        {
+            state.stores.is_loss_at_meta = is_unreported;
+        }
     }
 
     /// Returns false if the format level does not allow the report yet.

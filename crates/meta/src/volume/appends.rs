@@ -238,7 +238,7 @@ impl Volume {
         }
         let may_return = matches!(waiter.operation, Operation::OrderAppend { .. })
             && !self.tree.is_end_overwritable(inode)
-            && (!self.has_other_writer(inode, client) || self.is_late(inode));
+            && (!self.may_have_other_writer(inode, client) || self.is_late(inode));
         let records = self.backlogs.get_mut(&inode).filter(|_| may_return).map(|it| it.records.iter_mut());
         let record = records.and_then(|mut it| it.rfind(|it| (it.client, it.sequence) == (client, sequence)));
         let Some(record) = record.filter(|record| !record.is_acknowledged) else {
@@ -290,7 +290,7 @@ impl Volume {
         let caller_waits =
             matches!(waiter.operation, Operation::OrderDirectAppend { caller_waits: true, .. })
                 || self.tree.is_end_overwritable(inode)
-                || self.has_other_writer(inode, client);
+                || self.may_have_other_writer(inode, client);
         let record = self.waiting_record(waiter, inode, Bytes::new(), Some(length));
         let serial = record.serial;
         self.enqueue(inode, Record { is_acknowledged: true, caller_waits, ..record });

@@ -237,7 +237,11 @@ impl Volume {
         };
         if self.tree.is_expired(owner) {
             // An answer that ignores its buffered writes is right only if they are lost for good.
-            self.take_mode(inode, owner, true);
+            // Stores change no size, and the users of shared memory would fail without them.
+            if self.may_have_unsynced_writes(inode, owner) || !self.tree.locked_mappings.contains_key(&inode)
+            {
+                self.take_mode(inode, owner, true);
+            }
             return Ok(None);
         }
         if let Some(report) =

@@ -300,8 +300,8 @@ impl Volume {
             }
             Right::Cached => !self.tree.is_being_written(inode),
             Right::SharedRead => !self.tree.is_directory(inode),
-            Right::Names | Right::LongWrite => true,
-            Right::SharedWrite | Right::Owned | Right::Stores | Right::Appender | Right::Writer => false,
+            Right::Names | Right::LongWrite | Right::Writer => true,
+            Right::SharedWrite | Right::Owned | Right::Stores | Right::Appender => false,
         }
     }
 }

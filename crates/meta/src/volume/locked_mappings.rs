@@ -32,8 +32,11 @@ impl HeldLock {
 
 impl Volume {
     pub(super) fn record_mapping(&mut self, inode: InodeId, client: ClientId, report: MappingReport) {
-        if report == MappingReport::PlainUser {
-            return self.unspoil_if_unused(inode);
+        match report {
+            MappingReport::PlainUser => return self.unspoil_if_unused(inode),
+            MappingReport::UnreportedLoss => return self.set_dropped_stores(inode, true),
+            MappingReport::ReportedLoss => return self.set_dropped_stores(inode, false),
+            MappingReport::Mapped | MappingReport::LostStores => {}
         }
         if self.tree.has_locks(inode, client)
             && self.tree.format_level.allows(Feature::LockedMappings)

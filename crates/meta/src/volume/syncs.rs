@@ -140,6 +140,11 @@ impl Volume {
             || self.leases.holders_of(inode, Right::Writer).any(|it| it != client)
     }
 
+    /// A new leader learns who has a file open for writing only as each host rejoins.
+    pub(super) fn may_have_other_writer(&self, inode: InodeId, client: ClientId) -> bool {
+        self.has_other_writer(inode, client) || self.may_be_unreclaimed(inode, Right::Writer)
+    }
+
     /// Returns whether the owner may buffer.
     pub(super) fn resume_writing(
         &mut self,
@@ -150,7 +155,7 @@ impl Volume {
     ) -> Result<bool, Error> {
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Recalled);
-        } else if self.has_other_writer(inode, client) {
+        } else if self.may_have_other_writer(inode, client) {
             return Ok(false);
         }
         let unsynced = unsynced.max(self.unsynced_of(inode, client));
@@ -162,7 +167,7 @@ impl Volume {
     /// Stores what the owner expects to buffer, which saves its `ResumeWriting` a commit. Only a later leader must assume
     /// that the owner has begun to: the grant may never reach it, or it may never write.
     pub(super) fn record_new_owner(&mut self, inode: InodeId, owner: ClientId, expected: Unsynced) {
-        let expected = if self.has_other_writer(inode, owner) { Unsynced::Nothing } else { expected };
+        let expected = if self.may_have_other_writer(inode, owner) { Unsynced::Nothing } else { expected };
         self.record_unsynced(inode, owner, expected);
         let will_ask = self.knows_sync_states(owner);
         self.edit_hold(inode, owner, |hold| hold.is_new_owner = will_ask);
@@ -234,7 +239,7 @@ impl Volume {
         self.edit_sync_state(inode, |state| {
             *state = SyncState { unsynced: state.unsynced, ..SyncState::default() }
         });
-        self.forget_reports_if_intact(inode);
+        self.set_dropped_stores(inode, false);
     }
 
     /// Moves the states that are only in memory into the tree, if the format level now allows that.

@@ -320,6 +320,10 @@ pub enum MappingReport {
     LostStores,
     /// A program wants a shared lock without having looked for other users, so it is not one that rebuilds the file.
     PlainUser,
+    /// The client has dropped stores, whether or not the file is locked, and no sync has reported that.
+    UnreportedLoss,
+    /// A sync has now reported it.
+    ReportedLoss,
 }
 
 /// What a [`Lock`] asks for.
