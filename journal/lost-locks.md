@@ -47,8 +47,7 @@ That left one lost increment in 36 faults. Fourteen busy counters, with each ste
 In both, a host that had lost the lock stored the same number as the rightful holder. The merge accepted any page that equalled the file's bytes, before it asked whether the stores were overtaken. It now asks that first.
 The same load then still lost two. The late store had faulted, got the next holder's page, and so changed nothing in it. So every write-back that may be a former holder's now fails, whatever its bytes.
 
-One wrong guess had been that crashes were the cause, and so an unlock after a crash counted every lost write as a store. That failed the unlocks of programs that map nothing, and missed a file that had been unmapped and closed.
-Now only files with pages count, whether or not they are still open.
+One wrong guess had been that crashes were the cause, and so an unlock after a crash counted every lost write as a store. That failed the unlocks of programs that map nothing. Now only files with pages count.
 
 LMDB asks for an exclusive lock to learn whether it is the first user. If that fails for any reason, it takes a shared lock and trusts the memory. So it used old memory if the last user left between the two calls, or was dead and had yet to expire.
 Meta therefore also refuses the locks if a file's only host loses its stores or its locks, and a blocking shared lock waits while all users are silent.

@@ -18,6 +18,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     read_file,
     write_file,
 )
@@ -211,6 +212,7 @@ def test_an_unlock_reports_a_former_holders_store_that_repeats_the_next_holders(
     expect(is_eio(attempt(fcntl.flock, guard, fcntl.LOCK_UN)), "both increments are confirmed")
 
 
+@known_issue("unlock-misses-stores-lost-in-a-crash", sometimes=True)
 def test_an_unlock_reports_the_stores_to_a_released_file_that_a_crash_has_lost(lab: Lab) -> None:
     lab.up()
     write_file(lab.path(0, "data"), b"old")

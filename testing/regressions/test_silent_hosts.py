@@ -102,7 +102,7 @@ def test_a_directorys_rename_reports_another_hosts_dropped_stores(lab: Lab) -> N
     attempt(os.close, opened(here))  # The kernel fails the first close by itself.
     expect(is_eio(attempt(os.rename, there.parent, lab.path(1, "final"))), "the directory is published")
     expect(attempt(os.rename, there.parent, lab.path(1, "final")) is None, "a repeat fails")
-    wait_until(lambda: attempt(os.fsync, opened(lab.path(0, "final/shard"))) is None, "a sync clears the error")
+    wait_until(lambda: attempt(os.fsync, opened(lab.path(0, "final/shard"))) is None, "a sync clears it")
     expect(attempt(os.rename, lab.path(1, "final"), there.parent) is None, "the loss is reported again")
 
 

@@ -55,10 +55,8 @@ impl Client {
                 PendingUnlocks::of_failed_request(&file.inode, &lock).finish(core, &file.inode);
             }
         })?;
-        let is_callers = |(inode, at): &(Arc<Inode>, Moment)| {
-            let is_inherited = inode.state.lock().stores.inherited_drop > Some(granted_at);
-            is_inherited || *at > granted_at && crate::lost_locks::may_caller_map(inode)
-        };
+        let is_callers =
+            |(inode, at): &(Arc<Inode>, Moment)| *at > granted_at && crate::lost_locks::may_caller_map(inode);
         if lock.kind == LockKind::Unlock && drops.iter().any(is_callers) {
             return Err(Error::io(
                 "the lock has been released, but stores to a mapping were lost while it was held",

@@ -120,7 +120,7 @@ impl Client {
 
     /// Has the file's pages dropped in the background. For pages that were read through an earlier client.
     pub fn drop_stale_pages(&self, inode: InodeId) {
-        self.core.inodes.get(inode).inspect(|inode| self.core.inherit_mapping(inode));
+        self.core.inodes.get(inode).inspect(|inode| inode.state.lock().record_mapped());
         self.core.inodes.invalidator.drop_pages(inode, true);
     }
 

@@ -41,8 +41,6 @@ pub(crate) struct Stores {
     is_loss_at_meta: bool,
     /// The latest threads to open the file for writing or to read its pages. They may have unmapped it by the time that they unlock.
     pub users: Vec<u32>,
-    /// A predecessor has dropped writes at this time, and whose they were is unknown.
-    pub inherited_drop: Option<Moment>,
 }
 
 impl Stores {
@@ -177,17 +175,6 @@ impl Core {
         state.stores.written_back_at = Moment::now();
         if self.has_used_locks.load(SeqCst) {
             self.written_back.lock().insert(inode.id, Arc::downgrade(inode));
-        }
-    }
-
-    /// For a file whose pages a predecessor has read. The writes that died with it may have been stores, whose loss an unlock must
-    /// report even if the file has been closed.
-    pub fn inherit_mapping(&self, inode: &Arc<Inode>) {
-        let state = &mut inode.state.lock();
-        state.record_mapped();
-        state.stores.inherited_drop = state.errors.dropped_at();
-        if state.stores.inherited_drop.is_some() {
-            self.record_write_back(inode, state);
         }
     }
 
