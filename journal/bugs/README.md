@@ -8,13 +8,12 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [Python: Ctrl-C can hide the loss that a directory's rename reports](ctrl-c-hides-a-loss-below-a-renamed-directory.md) | lost data |
-| [A database that was open when the upgrade was finalised can lose commits](database-open-at-finalising-loses-commits.md) | lost data |
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
-| [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
 | [Python: blocking a signal does not protect a save](packages-threads-take-blocked-signals.md) | lost data |
 | [On a mount with no free descriptor, a large asynchronous write destroys another host's synced bytes](request-overtakes-a-write-without-descriptors.md) | lost data |
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
+| [An unlock succeeds although a crash has lost the stores to a file that was already unmapped](unlock-misses-stores-lost-in-a-crash.md) | lost data |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
@@ -36,12 +35,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
-| [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
-| [A lost lock makes other processes' database fail](lost-lock-fails-a-neighbours-database.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
-| [Just after a failover, an owner buffers writes although another host has the file open for writing](owner-buffers-before-a-writer-has-rejoined.md) | broken promise |
 | [One job's resource limits make other jobs' reads fail](proxy-keeps-its-starters-resource-limits.md) | broken promise |
 | [Python: an exit amid writing threads can leave a false report of dropped writes](python-exit-leaves-a-false-report-of-loss.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
@@ -58,6 +54,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [`copy_file_range` was made twice, and undid another host's later write](copy-was-made-twice.md) | lost data |
 | [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
+| [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [A file that a cut-off host had open was deleted under it](open-file-is-deleted-under-a-silent-host.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
@@ -101,6 +98,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After very many writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
 | [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
+| [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
+| [A lost lock makes other processes' database fail](lost-lock-fails-a-neighbours-database.md) | broken promise |
 | [A file's new owner is refused through a descriptor from before the `chown`](new-owner-is-refused-through-an-old-descriptor.md) | broken promise |
 | [Chunks that were punched out still counted against the quota](punched-chunks-still-count.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
@@ -149,6 +148,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Ctrl-C dropped written text, and `close` succeeded](ctrl-c-dropped-written-text.md) | lost data |
 | [Two drives that lost a write outvote a third whose index is damaged](damaged-drive-is-outvoted.md) | lost data |
 | [A damaged list of lost chunks counted as empty](damaged-list-of-lost-chunks-counted-as-empty.md) | lost data |
+| [A database that was open when the upgrade was finalised can lose commits](database-open-at-finalising-loses-commits.md) | lost data |
 | [A returning host undid another host's SQLite commits](descriptor-that-lost-a-lock-takes-more.md) | lost data |
 | [A drive that had changed places with another was given up](drive-that-changed-places-was-given-up.md) | lost data |
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
@@ -594,6 +594,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A joiner gave up when a write met a slow background copy](joiner-gave-up-for-a-background-copy.md) | broken promise |
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |
 | [The last drop of mapped pages made an upgrade stop all calls for a second](last-drop-stalls-an-upgrade.md) | broken promise |
+| [Another host's `ls -l` made a cut-off host's LMDB readers fail](listing-failed-a-cut-off-hosts-lmdb.md) | broken promise |
 | [The loss of one of three racks stalls calls for 5 s, not 3](loss-of-one-rack-stalls-five-seconds.md) | broken promise |
 | [A lost block failed the writes around it](lost-block-failed-the-writes-around-it.md) | broken promise |
 | [A lost block in a file's last chunk blocked the whole file](lost-last-block-blocked-the-whole-file.md) | broken promise |
@@ -612,6 +613,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One volume's share of the room gives the others `ENOSPC`](other-volumes-claims-give-enospc.md) | broken promise |
 | [A write was refused for room that another volume was about to give back](other-volumes-promises-gave-enospc.md) | broken promise |
 | [An overwrite waited for a frozen host that only had the file open](overwrite-waited-for-a-frozen-follower.md) | broken promise |
+| [Just after a failover, an owner buffers writes although another host has the file open for writing](owner-buffers-before-a-writer-has-rejoined.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
 | [The Python package refused some contiguous buffers, and the move of a link](package-refused-some-buffers-and-a-move.md) | broken promise |
 | [A job got another job's `wait_seconds` through the proxy](proxy-gave-a-job-anothers-limit.md) | broken promise |

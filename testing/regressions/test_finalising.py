@@ -40,7 +40,6 @@ def finalise(lab: Lab) -> None:
     wait_until(lambda: lab.admin("upgrade finalise", check=False).status == 0, "the level is raised", 60)
 
 
-@known_issue("database-open-at-finalising-loses-commits")
 def test_shared_memory_from_before_finalising_reports_its_updaters_death(lab: Lab) -> None:
     start_unfinalised(lab)
     write_file(lab.path(0, "shm"), bytes(PAGE))
