@@ -23,7 +23,6 @@ use crate::lineage::LineageGuard;
 use crate::log::{Page, Reader, SLACK_BYTES, read_page};
 use crate::metrics::{CallRate, Metrics};
 use crate::relay::Relay;
-use crate::stalled_commits::watch_commits;
 use crate::term::Term;
 use crate::volume::Settings;
 use crate::witnesses::{PositionSigner, Witnesses};
@@ -38,7 +37,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const SCHEDULE_FAILS: &str = "snapshot_schedule_fails";
 const UNANNOUNCED: &str = "meta_refused";
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(300);
-/// A leader that has given way stays out of the election for this long.
+/// A leader that cannot reach its witnesses stays out of the election for this long.
 const GIVE_WAY_FOR: Duration = Duration::from_secs(1);
 /// The standby may do no better, so a server gives way at most this often.
 const GIVE_WAY_INTERVAL: Duration = Duration::from_secs(20);
@@ -158,12 +157,7 @@ impl Leadership {
             () = term.until_contradicted() => true,
             outcome = watch_fleet(&term, &lineage_guard, may_give_way) => {
                 outcome?;
-                self.give_way(&term, "cannot reach the volume's witnesses").await;
-                false
-            }
-            outcome = watch_commits(&term, &lineage_guard, may_give_way) => {
-                outcome?;
-                self.give_way(&term, "takes too long to send its changes to the store").await;
+                self.give_way(&term).await;
                 false
             }
             outcome = collect_and_follow => outcome.map(|()| true)?,
@@ -176,8 +170,8 @@ impl Leadership {
         Ok(())
     }
 
-    async fn give_way(&self, term: &Term, fault: &str) {
-        tracing::warn!("giving way to a standby, because this leader {fault}");
+    async fn give_way(&self, term: &Term) {
+        tracing::warn!("giving way to a standby, because this leader cannot reach the volume's witnesses");
         *self.gave_way_at.lock() = Some(Instant::now());
         term.end();
         self.term.send_replace(None);
@@ -338,6 +332,9 @@ impl Leadership {
 impl Handler<Meta> for Leadership {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
         if let Request::CheckIn(check_in) = request {
+            if self.term.borrow().as_ref().is_some_and(|term| term.commit_watch.has_stalled()) {
+                return Err(Error::Busy);
+            }
             return Ok(Reply::CheckInAck(self.role.check_in(&peer, check_in)));
         }
         let is_for_admins = matches!(

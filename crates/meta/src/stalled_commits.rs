@@ -1,47 +1,51 @@
 //! Finds a leader whose link to the store carries its renewals, but is too narrow for its changes.
 //!
 //! Renewals and batches pass through one log in etcd. So if renewals keep succeeding while a batch waits, etcd itself is
-//! not slow, and a standby may well do better.
+//! not slow, and a standby may well do better. Such a leader acknowledges no check-in, so standbys bid for its term as if it
+//! were cut off. It must not simply resign: if no standby is ready, it would have to load the volume again over that link.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
+use catena_store::Leader;
 use catena_types::Moment;
+use parking_lot::Mutex;
 use tokio::time::sleep;
-
-use crate::lineage::LineageGuard;
-use crate::term::Term;
 
 /// A stall is counted in steps, so that a pause of this process, or a lack of processor time, uses up few of them.
 const STEP: Duration = Duration::from_millis(100);
 const STEPS_OF_A_STALL: u32 = 50;
 
-/// Returns once a batch has stalled, if the volume has a standby and `may_give_way`.
-pub async fn watch_commits(
-    term: &Term,
-    guard: &LineageGuard<'_>,
-    may_give_way: impl Fn() -> bool,
-) -> anyhow::Result<()> {
-    loop {
-        let batch = until_a_batch_stalls(term).await;
-        if may_give_way()
-            && guard.status().await?.metas_of(term.volume.0.into()).len() > 1
-            && term.batch_sent_at() == Some(batch)
-        {
-            return Ok(());
-        }
-    }
+/// Times the batch that is on its way to the store.
+#[derive(Default)]
+pub struct CommitWatch {
+    /// `None` between batches.
+    steps: Mutex<Option<u32>>,
 }
 
-/// Returns when that batch was sent.
-async fn until_a_batch_stalls(term: &Term) -> Moment {
-    let (mut watched, mut steps) = (None, 0);
-    loop {
-        sleep(STEP).await;
-        let batch = term.batch_sent_at().filter(|_| term.leader.is_valid(Moment::now()));
-        steps =
-            if std::mem::replace(&mut watched, batch) == batch { STEPS_OF_A_STALL.min(steps + 1) } else { 0 };
-        if let Some(batch) = batch.filter(|_| steps == STEPS_OF_A_STALL) {
-            return batch;
+impl CommitWatch {
+    pub fn time<T>(&self, commit: impl FnOnce() -> T) -> T {
+        *self.steps.lock() = Some(0);
+        let outcome = commit();
+        *self.steps.lock() = None;
+        outcome
+    }
+
+    pub fn has_stalled(&self) -> bool {
+        *self.steps.lock() == Some(STEPS_OF_A_STALL)
+    }
+
+    pub async fn count_for_ever(&self, leader: &Leader) -> Infallible {
+        loop {
+            sleep(STEP).await;
+            if let Some(steps) = self.steps.lock().as_mut().filter(|steps| **steps < STEPS_OF_A_STALL) {
+                *steps = if leader.is_valid(Moment::now()) { *steps + 1 } else { 0 };
+                if *steps == STEPS_OF_A_STALL {
+                    tracing::warn!(
+                        "changes take too long to reach the store, so a standby may take over; check the link to etcd"
+                    );
+                }
+            }
         }
     }
 }

@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 use crate::drive_witnesses::{Absences, Fleet, Interruption, Need, Recorder, Roster};
 use crate::log::Writer;
 use crate::rollbacks::OwnVolume;
+use crate::stalled_commits::CommitWatch;
 use crate::tree::Tree;
 use crate::volume::{Job, OnProgress, Output, Settings, Supply, TICK, Ticket, Time, Volume};
 use crate::witnesses::{WITNESS_WAIT, Witnesses};
@@ -46,7 +47,7 @@ pub struct Term {
     changed: Condvar,
     ended: AtomicBool,
     durable_revision: AtomicU64,
-    batch_sent_at: Mutex<Option<Moment>>,
+    pub commit_watch: CommitWatch,
     pub witnesses: Witnesses,
     pub absences: Arc<Absences>,
     /// The manager's latest list of drives, until the [`Recorder`] takes it.
@@ -117,7 +118,7 @@ impl Term {
             changed: Condvar::new(),
             ended: AtomicBool::new(false),
             durable_revision,
-            batch_sent_at: Mutex::default(),
+            commit_watch: CommitWatch::default(),
             witnesses,
             absences,
             new_fleet: Mutex::default(),
@@ -136,11 +137,6 @@ impl Term {
 
     pub fn durable_revision(&self) -> u64 {
         self.durable_revision.load(Ordering::Relaxed)
-    }
-
-    /// When the batch was sent for which the commits are waiting, if they are waiting for the store.
-    pub fn batch_sent_at(&self) -> Option<Moment> {
-        *self.batch_sent_at.lock()
     }
 
     pub fn position(&self) -> LogPosition {
@@ -211,6 +207,7 @@ impl Term {
         tokio::select! {
             () = self.leader.deposed() => {}
             () = self.tick_for_ever() => {}
+            never = self.commit_watch.count_for_ever(&self.leader) => match never {},
             never = self.leader.renew_while_working(|| drop(self.state.lock())) => match never {},
         }
     }
@@ -338,11 +335,9 @@ impl Term {
             };
             self.leader.use_format_level(self.chunks.format_level());
             let _timer = commits.time();
-            for batch in batches {
-                *self.batch_sent_at.lock() = Some(Moment::now());
-                self.leader.commit_blocking(batch, runtime().handle())?;
-            }
-            *self.batch_sent_at.lock() = None;
+            batches.into_iter().try_for_each(|batch| {
+                self.commit_watch.time(|| self.leader.commit_blocking(batch, runtime().handle()))
+            })?;
             self.durable_revision.store(revision, Ordering::Relaxed);
             drives.record(need)?;
             self.with_volume(Volume::committed);

@@ -24,7 +24,7 @@ use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
 use super::messages::{RANGE, Range, RangeAnswer};
-use super::{ETCD_FLAGS, upkeep};
+use super::{ETCD_FLAGS, TIMEOUT, upkeep};
 
 /// A connection that has had a request unanswered for this long is not used again: after a partition, TCP may back off
 /// for minutes, while a new connection works at once.
@@ -32,6 +32,16 @@ const SILENT_CONNECTION: Duration = Duration::from_millis(400);
 
 /// An attempt is given up after this many later ones have been started, which bounds those in flight.
 const ATTEMPTS_IN_FLIGHT: u32 = 24;
+
+/// A request with a longer time limit is *large*: it, or its answer, may have hundreds of keys or of KiB.
+const LARGE_FROM: Duration = TIMEOUT.saturating_add(Duration::from_millis(20));
+/// Cancelling a copy does not free the link, because TCP still delivers what has been written to its socket.
+const MAX_LARGE_COPIES: u32 = 3;
+/// Enough for a page of 8 MiB at a quarter of a Mbit/s.
+const MAX_TIME_ALONE: Duration = Duration::from_secs(300);
+/// A small request can queue this long behind a large one on a narrow link.
+const SILENT_MEMBER: Duration = Duration::from_secs(2);
+const PROBED_KEY: &[u8] = b"catena/";
 
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
@@ -82,7 +92,7 @@ impl Cluster {
     pub async fn try_members(self) -> Vec<Result<String, String>> {
         let (client, mut outcomes) = (Client::new(&self.into()), Vec::new());
         for (index, member) in client.cluster.members.iter().enumerate() {
-            let attempt = client.clone().attempt(index, RANGE, Range::of(b"catena/"), TRIAL_TIMEOUT);
+            let attempt = client.clone().attempt(index, RANGE, Range::of(PROBED_KEY), TRIAL_TIMEOUT);
             let troubles = match attempt.await {
                 Ok(RangeAnswer { .. }) => upkeep::inspect(&client, index).await,
                 Err(status) => vec![member.explain(&status)],
@@ -222,18 +232,60 @@ impl Client {
         Query: Message + Clone + 'static,
         Answer: Message + Default + 'static,
     {
-        let mut attempts = JoinSet::new();
-        let mut member = self.preferred();
         loop {
+            if let Some(answer) = self.call_in_turn(method, query, time_limit).await? {
+                return Ok(answer);
+            }
+            // Either etcd is away, or the link is so narrow that the copies have starved each other.
+            match self.call_alone(method, query.clone()).await {
+                Some(Ok(answer)) => return Ok(answer),
+                Some(Err(status)) if status.code() == Code::OutOfRange => return Err(Compacted),
+                _ => {}
+            }
+        }
+    }
+
+    /// Waits until a member answers a small request, and sends it one copy of `query`. Returns `None` if it falls silent.
+    async fn call_alone<Answer: Message + Default + 'static>(
+        &self,
+        method: &'static str,
+        query: impl Message + 'static,
+    ) -> Option<Result<Answer, Status>> {
+        let (prober, probe) = (Self::new(&self.cluster), Range::of(PROBED_KEY));
+        while !matches!(prober.call_in_turn(RANGE, &probe, TIMEOUT).await, Ok(Some(RangeAnswer { .. }))) {}
+        let member = self.preferred();
+        let until_silent = async {
+            while prober.read_from(member, probe.clone(), SILENT_MEMBER).await.is_ok() {
+                sleep(TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            outcome = self.clone().attempt(member, method, query, MAX_TIME_ALONE / ATTEMPTS_IN_FLIGHT) => Some(outcome),
+            () = until_silent => None,
+        }
+    }
+
+    /// Returns `None`, and cancels all attempts, once [`MAX_LARGE_COPIES`] of a large request have had their time.
+    async fn call_in_turn<Answer: Message + Default + 'static>(
+        &self,
+        method: &'static str,
+        query: &(impl Message + Clone + 'static),
+        time_limit: Duration,
+    ) -> Result<Option<Answer>, Compacted> {
+        let mut attempts = JoinSet::new();
+        let (mut member, mut timeouts) = (self.preferred(), 0);
+        let max_copies = if time_limit > LARGE_FROM { MAX_LARGE_COPIES } else { u32::MAX };
+        while timeouts < max_copies {
             attempts.spawn(self.clone().attempt(member, method, query.clone(), time_limit));
             member += 1;
             match timeout(time_limit, attempts.join_next()).await {
-                Ok(Some(Ok(Ok(answer)))) => return Ok(answer),
+                Ok(Some(Ok(Ok(answer)))) => return Ok(Some(answer)),
                 Ok(Some(Ok(Err(status)))) if status.code() == Code::OutOfRange => return Err(Compacted),
                 Ok(_) => sleep(PAUSE_AFTER_ERROR).await,
-                Err(_) => {}
+                Err(_) => timeouts += 1,
             }
         }
+        Ok(None)
     }
 
     /// Asks one member once, for a caller that starts an attempt every `time_limit`. `member` wraps around.
