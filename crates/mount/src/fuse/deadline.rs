@@ -3,7 +3,7 @@
 //! Time spent waiting for a core never counts towards a deadline, so a busy machine gets the same answers as an idle one.
 
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -51,25 +51,37 @@ pub fn with_extensible_deadline<T: Send + 'static>(
     }
 }
 
-/// As [`with_deadline`], but gives up as soon as the system call that `work` makes waits for a page. Returns
-/// whether `work` has finished.
-pub fn until_blocked(work: impl FnOnce() + Send + 'static) -> bool {
-    let Some(thread) = WatchedThread::start(work) else { return false };
+/// Work that [`until_blocked`] has given up on.
+pub struct Unfinished(Option<WatchedThread<()>>);
+
+impl Unfinished {
+    pub fn still_awaits_page(&self) -> bool {
+        self.0.as_ref().is_some_and(|thread| {
+            matches!(thread.look(), Some((ThreadState::Blocked, _)))
+                && thread.may_await_page()
+                && thread.outcome.try_recv() == Err(TryRecvError::Empty)
+        })
+    }
+}
+
+/// As [`with_deadline`], but gives up as soon as the system call that `work` makes waits for a page.
+pub fn until_blocked(work: impl FnOnce() + Send + 'static) -> Result<(), Unfinished> {
+    let thread = WatchedThread::start(work).ok_or(Unfinished(None))?;
     // A page fault of the thread's own can look the same, but not for long.
     let (mut times_blocked, mut slept) = (0, Duration::ZERO);
     while times_blocked < 3 && slept < STEPS * STEP {
         match thread.outcome.recv_timeout(POLL_INTERVAL) {
             Err(RecvTimeoutError::Timeout) => {}
-            outcome => return outcome.is_ok(),
+            outcome => return outcome.map_err(|_| Unfinished(None)),
         }
-        let Some((state, _)) = thread.look() else { return false };
+        let Some((state, _)) = thread.look() else { break };
         times_blocked =
             if state == ThreadState::Blocked && thread.may_await_page() { times_blocked + 1 } else { 0 };
         if state != ThreadState::Runnable {
             slept += POLL_INTERVAL;
         }
     }
-    false
+    Err(Unfinished(Some(thread)))
 }
 
 struct WatchedThread<T> {

@@ -6,7 +6,7 @@
 //! The supervisor may be of an earlier release, so the layout never changes. It is words of 64 bits: a deadline, a count
 //! of entries, and the entries. Each has a node, or zero if it is free, and roughly the file's size.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, fstat, ftruncate, memfd_create};
 use rustix::param::page_size;
 
+use super::deadline::Unfinished;
 use super::{Device, until_blocked};
 
 /// Only the part that is used takes memory.
@@ -35,6 +36,10 @@ const MAX_HELD_UP: usize = 512;
 /// It takes a millisecond to see that a drop is held up, and each page that is being read holds one up. A handover stops
 /// all calls meanwhile, so this many drops are watched at once.
 const THREADS: usize = 32;
+
+/// The threads that wait to drop one page, by node and page. Nobody can use such a page, and it goes as soon as it is
+/// unlocked. So later drops go around it, or else each crash during an outage would add a thread for it.
+static WAITING: Mutex<BTreeMap<(u64, u64), Unfinished>> = Mutex::new(BTreeMap::new());
 
 /// The list of one serving process.
 pub struct MappedNodes {
@@ -131,7 +136,8 @@ pub fn drop_usable_pages(device: &Arc<Device>, nodes: impl Iterator<Item = (u64,
         let pages = bytes.start / page..size.clamp(bytes.start, bytes.end).div_ceil(page);
         Job { node, pages, is_last: size < bytes.end }
     };
-    let (mut jobs, held_up) = (Vec::from_iter(nodes.map(job)), &AtomicUsize::new(0));
+    let (awaited, held_up) = (awaited_pages(), &AtomicUsize::new(0));
+    let mut jobs = Vec::from_iter(nodes.map(job).flat_map(|job| job.around(&awaited)));
     while !jobs.is_empty() && held_up.load(SeqCst) < 2 * MAX_HELD_UP {
         let shares = Vec::from_iter(jobs.chunks(jobs.len().div_ceil(THREADS)));
         jobs = in_parallel(&shares, |share| run_jobs(device, share, held_up)).concat();
@@ -139,6 +145,12 @@ pub fn drop_usable_pages(device: &Arc<Device>, nodes: impl Iterator<Item = (u64,
     if held_up.load(SeqCst) >= 2 * MAX_HELD_UP {
         tracing::warn!("some mapped pages cannot be dropped until their requests are served");
     }
+}
+
+fn awaited_pages() -> BTreeSet<(u64, u64)> {
+    let mut waiting = WAITING.lock();
+    waiting.retain(|_, thread| thread.still_awaits_page());
+    waiting.keys().copied().collect()
 }
 
 /// Returns the parts of the jobs that were held up.
@@ -152,10 +164,12 @@ fn run_jobs(device: &Arc<Device>, jobs: &[Job], held_up: &AtomicUsize) -> Vec<Jo
             *current = jobs.pop_front();
             current.clone()
         };
-        let has_ended = until_blocked(move || std::iter::from_fn(next).for_each(|job| job.run(&device)));
+        let outcome = until_blocked(move || std::iter::from_fn(next).for_each(|job| job.run(&device)));
         let current;
         (jobs, current) = std::mem::take(&mut *queue.lock());
-        if !has_ended && held_up.fetch_add(1, SeqCst) < MAX_HELD_UP {
+        let Err(thread) = outcome else { continue };
+        WAITING.lock().extend(current.as_ref().and_then(Job::only_page).zip(Some(thread)));
+        if held_up.fetch_add(1, SeqCst) < MAX_HELD_UP {
             parts.extend(current.into_iter().flat_map(Job::split));
         }
     }
@@ -174,9 +188,27 @@ impl Job {
         device.drop_some_pages(self.node, start..if self.is_last { u64::MAX } else { end });
     }
 
+    fn only_page(&self) -> Option<(u64, u64)> {
+        (!self.is_last && self.pages.end - self.pages.start == 1).then_some((self.node, self.pages.start))
+    }
+
+    fn around(self, awaited: &BTreeSet<(u64, u64)>) -> Vec<Self> {
+        let (node, Range { mut start, end }) = (self.node, self.pages);
+        let mut parts = Vec::new();
+        for &(_, page) in awaited.range((node, start)..(node, end)) {
+            parts.push(Self { node, pages: start..page, is_last: false });
+            start = page + 1;
+        }
+        parts.push(Self { node, pages: start..end, is_last: self.is_last });
+        parts.retain(|part| part.is_last || !part.pages.is_empty());
+        parts
+    }
+
     fn split(self) -> Vec<Self> {
         let Range { start, end } = self.pages;
-        if end - start <= 1 {
+        if end - start == 1 && self.is_last {
+            return vec![Self { is_last: false, ..self.clone() }, Self { pages: end..end, ..self }];
+        } else if end - start <= 1 {
             return Vec::new();
         }
         let step = (end - start).div_ceil(PARTS);
