@@ -640,8 +640,14 @@ def test_a_snapshot_of_a_moved_directory_can_be_read_beside_renames(lab):
     assert not renames.has_ended()
 
 
-@known_issue("waiting-rename-holds-up-other-renames", sometimes=True)
-def test_a_rename_in_a_volume_that_is_down_holds_up_no_other_volume(lab):
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "kill",
+        pytest.param("pause", marks=known_issue("waiting-rename-holds-up-other-renames", sometimes=True)),
+    ],
+)
+def test_a_rename_in_a_volume_that_is_down_holds_up_no_other_volume(lab, fault):
     def move(directory):
         os.rename(lab.path(0, f"{directory}/a/file"), lab.path(0, f"{directory}/b/file"))
 
@@ -653,7 +659,7 @@ def test_a_rename_in_a_volume_that_is_down_holds_up_no_other_volume(lab):
     # With these names cached, the rename waits for meta only once it has the kernel's lock.
     for name in "a/file", "b":
         lab.path(0, f"volume-1/{name}").stat()
-    lab.kill("meta-1")
+    lab.kill("meta-1") if fault == "kill" else lab.signal(signal.SIGSTOP, "meta-1")
     in_thread(move, "volume-1").settle()
     outcome = attempt(move, ".", seconds=20)
     expect(outcome is None, f"a rename in the healthy volume gives {outcome!r}")

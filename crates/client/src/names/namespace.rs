@@ -234,6 +234,12 @@ impl Client {
         })
     }
 
+    /// If the volume's leader is known to be out of reach, and `is_needed` says so, waits until a change could be sent to it.
+    pub fn await_leader_if(&self, volume: VolumeId, is_needed: impl FnOnce() -> bool) -> Result<()> {
+        let session = self.core.session(volume)?;
+        if session.is_connected() || !is_needed() { Ok(()) } else { session.wait_until_connected() }
+    }
+
     /// Makes the root of another volume appear under a new name, for good.
     pub fn graft(&self, parent: InodeId, name: &[u8], volume: VolumeId) -> Result<()> {
         let session = self.core.session(VolumeId::of(parent))?;

@@ -232,6 +232,10 @@ impl Session {
         self.call_releasing(Vec::new(), operation).map(|(reply, _)| reply)
     }
 
+    pub fn is_connected(&self) -> bool {
+        matches!(&*self.link.borrow(), Link::Joined(joined) if joined.caller.is_open())
+    }
+
     /// Call before a step that needs meta and cannot be interrupted, such as a commit, so that a caller who arrives
     /// during an outage can be killed.
     pub fn wait_until_connected(&self) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Keeps a volume that is down from blocking the directory that it is grafted in.
+//! Keeps a volume that is down from blocking the directory that it is grafted in, or renames in other volumes.
 //!
 //! The kernel may hold that directory's lock during a lookup of the graft, and the reply must carry attributes that only the
 //! grafted volume knows. If the volume does not answer promptly, the reply carries *provisional* ones. They expire at once,
@@ -10,12 +10,13 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use catena_client::{Attributes, InodeId, Kind, Result};
+use catena_client::{Attributes, InodeId, Kind, Result, VolumeId};
 
-use super::Adapter;
 use super::deleted::remembered_attributes;
+use super::{Adapter, ToErrno};
 use crate::fuse::abi::InHeader;
-use crate::fuse::caller;
+use crate::fuse::caller::{self, SystemCall};
+use crate::kernel::nodes::ROOT_NODE;
 
 /// A shorter wait would only cost a busy volume's root a [correction](super::permissions).
 const MAX_WAIT_FOR_ROOT: Duration = Duration::from_millis(250);
@@ -35,6 +36,18 @@ impl Adapter {
             .into_iter()
             .for_each(|node| self.replace_provisional_owners(node, header, &found));
         Ok(found)
+    }
+
+    /// Call before `GETATTR` is served. A rename between directories holds one lock for the whole mount, from the end of its
+    /// walk along the paths. So if its volume is down, it waits during that walk, although the directories are still cached.
+    pub(super) fn hold_back_rename(&self, header: InHeader) -> rustix::io::Result<()> {
+        let volume = VolumeId::of(InodeId(header.node));
+        // The paths to all other volumes lead through the root's.
+        if volume == VolumeId::of(self.nodes.inode(ROOT_NODE)) {
+            return Ok(());
+        }
+        let call = || self.inspections.run(header, move || caller::system_call(header.pid));
+        self.client.await_leader_if(volume, || matches!(call(), Some(SystemCall::Rename { .. }))).errno()
     }
 
     /// `None` if the caller needs the true owners.

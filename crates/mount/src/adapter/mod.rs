@@ -360,6 +360,7 @@ impl Adapter {
         let (client, inode) = (&self.client, InodeId(header.node));
         let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
         self.check_parent(node, header)?;
+        self.hold_back_rename(header)?;
         let found =
             if flags & GETATTR_FH == 0 { self.sizes.stat(node) } else { self.sizes.seek(node, header) };
         let found = match found {

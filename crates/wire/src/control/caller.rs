@@ -133,7 +133,8 @@ impl<S: Service> Caller<S> {
         self.connection();
     }
 
-    pub(super) fn is_open(&self) -> bool {
+    /// Whether the connection is open, and has not gone silent.
+    pub fn is_open(&self) -> bool {
         let current = self.link.current.lock();
         current.as_ref().is_some_and(|(connection, _)| matches!(*connection.status.borrow(), Status::Open))
     }
