@@ -14,8 +14,10 @@ from harness import (
     attempt,
     eventually,
     expect,
+    in_process,
     in_thread,
     known_issue,
+    libc,
     read_file,
     wait_until,
     write_file,
@@ -23,6 +25,7 @@ from harness import (
 from harness.commands import Command
 
 OWNER, STRANGER = 1001, 1002
+AT_EMPTY_PATH = 0x1000
 
 
 def spawn_meta(lab: Lab, volume: int) -> Command:
@@ -116,6 +119,13 @@ def test_calls_that_lock_the_parent_of_a_graft_are_answered_while_its_volume_is_
     expect(errors == [errno.EEXIST, errno.EBUSY, errno.EBUSY], f"the calls give {outcomes}")
 
 
+def give_away_and_stop_volume(lab: Lab) -> None:
+    lab.up("--volumes=2")
+    os.chown(lab.path(1, "volume-1"), OWNER, OWNER)
+    lab.path(1, "volume-1").chmod(0o700)
+    lab.kill("meta-1")
+
+
 @pytest.mark.parametrize("first", [OWNER, STRANGER], ids=["owner first", "stranger first"])
 def test_callers_who_find_a_graft_while_its_volume_is_down_get_the_rights_that_it_gives(
     lab: Lab, first: int
@@ -125,10 +135,7 @@ def test_callers_who_find_a_graft_while_its_volume_is_down_get_the_rights_that_i
         expect(not command.has_ended(1), f"{words} does not wait, and says {command.output()!r}")
         return command
 
-    lab.up("--volumes=2")
-    os.chown(lab.path(1, "volume-1"), OWNER, OWNER)
-    lab.path(1, "volume-1").chmod(0o700)
-    lab.kill("meta-1")
+    give_away_and_stop_volume(lab)
     users = [first, OWNER + STRANGER - first]
     calls = [(user, start(user, "perl", "-e", "chmod 0700, shift or die $!")) for user in users]
     calls += [(user, start(user, "ls")) for user in users]
@@ -138,6 +145,28 @@ def test_callers_who_find_a_graft_while_its_volume_is_down_get_the_rights_that_i
     for user, call in calls:
         expect((call.result().status == 0) == (user == OWNER), f"user {user} gets {call.output()!r}")
     expect(status.result().stdout == f"{OWNER} 700\n", f"stat gives {status.output()!r}")
+
+
+def test_root_without_capabilities_gains_no_rights_by_finding_a_graft_first(lab: Lab) -> None:
+    give_away_and_stop_volume(lab)
+    program = ["perl", "-e", "chmod 0777, shift or die $!", lab.path(0, "volume-1")]
+    call = lab.spawn("setpriv", "--bounding-set=-all", "--inh-caps=-all", *program)
+    assert not call.has_ended(2), call.output()
+    lab.do("start", "meta-1")
+    expect("not permitted" in call.result().stderr, f"chmod gives {call.output()!r}")
+
+
+def test_the_kernel_gets_a_grafts_true_owner_when_its_volume_returns(lab: Lab) -> None:
+    give_away_and_stop_volume(lab)
+    opening = in_thread(os.open, lab.path(0, "volume-1"), os.O_PATH)
+    opening.has_ended(2)
+    lab.do("start", "meta-1")
+    graft = opening.result()
+
+    def chown() -> int:
+        return libc.fchownat(graft, b"", OWNER, OWNER, AT_EMPTY_PATH)
+
+    expect(eventually(lambda: in_process(chown, user=OWNER).result() == 0), "the owner is refused")
 
 
 @known_issue("down-volume-blocks-unlocks")

@@ -8,9 +8,12 @@
 //! provisional owners grant nothing. To keep them from refusing anything, the first caller is made the owner, and later
 //! lookups for these calls wait. Those only revalidate a name, which takes no lock.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use catena_client::{Attributes, InodeId, Kind, Result, VolumeId};
+use parking_lot::Mutex;
 
 use super::deleted::remembered_attributes;
 use super::{Adapter, ToErrno};
@@ -21,7 +24,14 @@ use crate::kernel::nodes::ROOT_NODE;
 /// A shorter wait would only cost a busy volume's root a [correction](super::permissions).
 const MAX_WAIT_FOR_ROOT: Duration = Duration::from_millis(250);
 
+/// The roots with provisional owners for whose volume a thread is waiting.
+pub type AwaitedRoots = Arc<Mutex<HashSet<InodeId>>>;
+
 impl Adapter {
+    pub(super) fn is_graft(&self, inode: InodeId) -> bool {
+        inode == VolumeId::of(inode).root() && inode != self.nodes.inode(ROOT_NODE)
+    }
+
     /// The attributes with which to answer a lookup that has led to the `root` of another volume.
     pub(super) fn attributes_of_graft(&self, header: InHeader, root: InodeId) -> Result<Attributes> {
         let found = match self.client.getattr_within(root, MAX_WAIT_FOR_ROOT)? {
@@ -53,11 +63,25 @@ impl Adapter {
     /// `None` if the caller needs the true owners.
     fn provisional_attributes(&self, header: InHeader, root: InodeId) -> Option<Attributes> {
         let Some(remembered) = self.nodes.all(root).into_iter().rev().find_map(remembered_attributes) else {
+            self.correct_owner_on_return(root);
             return Some(closed_directory(root, header));
         };
         let may_change = move || caller::may_change_attributes(header.pid);
         (self.inspections.run(header, may_change) == Some(false))
             .then_some(Attributes { links: 2, ..remembered })
+    }
+
+    /// A call through an `O_PATH` descriptor makes no lookup, and no other request before the kernel's check.
+    fn correct_owner_on_return(&self, root: InodeId) {
+        let (client, sizes, awaited) = (self.client.clone(), self.sizes.clone(), self.awaited_roots.clone());
+        let correct = move || {
+            let has_returned = client.ownership(root).is_ok();
+            awaited.lock().remove(&root);
+            sizes.correct_owner.get().filter(|_| has_returned).inspect(|correct| correct(root));
+        };
+        if self.awaited_roots.lock().insert(root) {
+            catena_wire::spawn_at_default_priority("graft", correct);
+        }
     }
 
     /// When the volume returns, another request may be correcting the node. The kernel then ignores this lookup's reply.

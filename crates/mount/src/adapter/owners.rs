@@ -26,7 +26,9 @@ impl Adapter {
         changes: AttributeChanges,
     ) -> Result<Attributes> {
         let inode = InodeId(header.node);
-        if header.uid == 0 {
+        // The kernel's check may have rested on provisional owners, even if it has the true ones by now.
+        let is_graft = self.is_graft(inode);
+        if header.uid == 0 && !is_graft {
             return self.client.setattr(inode, None, changes).errno();
         }
         loop {
@@ -34,7 +36,9 @@ impl Adapter {
             let owners = Owners { uid: present.uid, gid: present.gid };
             self.check_empty_change(node, header, present, changes)?;
             let mut changes = AttributeChanges { if_owned_by: Some(owners), ..changes };
-            if self.nodes.access(node, |kernel| kernel.known()).flatten().is_none_or(|it| it.owners != owners)
+            let known = self.nodes.access(node, |kernel| kernel.known()).flatten();
+            if known.is_none_or(|it| it.owners != owners)
+                || is_graft && caller::rights(header, owners).is_some()
             {
                 changes = check(header.uid, caller::rights(header, owners), present, changes)?;
             }
@@ -53,7 +57,8 @@ impl Adapter {
             opcode::REMOVEXATTR => {}
             _ => return Ok(()),
         }
-        if header.uid == 0 || !arguments.name()?.starts_with(b"user.") {
+        if header.uid == 0 && !self.is_graft(InodeId(header.node)) || !arguments.name()?.starts_with(b"user.")
+        {
             return Ok(());
         }
         let Ownership { kind, uid, gid, permissions } =
