@@ -25,13 +25,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
-| [Meta may never load a large log over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [With conda's Python, the read proxy takes minutes to start](proxy-starts-slowly-without-close-range.md) | hang |
 | [A punch on a host that reaches no storage server blocks other hosts](punch-without-storage-blocks-other-hosts.md) | hang |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
-| [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
-| [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
@@ -95,7 +92,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Truncates of a file that other hosts map can stall all its calls](truncate-held-up-other-hosts.md) | hang or crash |
 | [Some waiting callers cannot be killed](waiting-callers-cannot-be-killed.md) | hang or crash |
+| [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |
+| [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
 | [After very many writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
 | [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
@@ -479,6 +478,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [On a busy machine, a queue of 2,000 waiters for a lock all but stopped](long-lock-queue-stops-moving.md) | hang or crash |
 | [After a restore, a manager on the old etcd is not refused](manager-on-the-old-store-leads-for-ever.md) | hang or crash |
 | [Writes waited without limit when over a quarter of the drives hung](many-hung-drives-stall-writes.md) | hang or crash |
+| [Meta never loaded its log, or committed a large batch, over a narrow link](meta-loads-slowly-over-a-narrow-link.md) | hang or crash |
 | [During an upgrade, meta waited 5 s for storage servers that were up](meta-waited-for-servers-of-the-previous-release.md) | hang or crash |
 | [After a power cut, meta waited for servers and drives that were lost long before](meta-waited-for-witnesses-lost-long-ago.md) | hang or crash |
 | [`mmap` and `pwrite` of one file in two threads deadlock](mmap-and-pwrite-deadlock.md) | hang or crash |

@@ -332,9 +332,6 @@ impl Leadership {
 impl Handler<Meta> for Leadership {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
         if let Request::CheckIn(check_in) = request {
-            if self.term.borrow().as_ref().is_some_and(|term| term.commit_watch.has_stalled()) {
-                return Err(Error::Busy);
-            }
             return Ok(Reply::CheckInAck(self.role.check_in(&peer, check_in)));
         }
         let is_for_admins = matches!(

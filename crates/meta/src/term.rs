@@ -47,7 +47,7 @@ pub struct Term {
     changed: Condvar,
     ended: AtomicBool,
     durable_revision: AtomicU64,
-    pub commit_watch: CommitWatch,
+    commit_watch: CommitWatch,
     pub witnesses: Witnesses,
     pub absences: Arc<Absences>,
     /// The manager's latest list of drives, until the [`Recorder`] takes it.

@@ -37,11 +37,14 @@ impl LeaderState {
 
 /// When the leader's work last made progress. Renewals have their own thread, and would otherwise outlive a hang.
 #[derive(Default)]
-pub(crate) struct Progress(parking_lot::Mutex<Option<Moment>>);
+pub(crate) struct Progress {
+    last: parking_lot::Mutex<Option<Moment>>,
+    paused_until: parking_lot::Mutex<Moment>,
+}
 
 impl Progress {
     pub fn is_stuck(&self, now: Moment) -> bool {
-        self.0.lock().is_some_and(|last| now - last >= MAX_STUCK)
+        self.last.lock().is_some_and(|last| now - last >= MAX_STUCK) || now < *self.paused_until.lock()
     }
 }
 
@@ -141,7 +144,12 @@ impl Leader {
 
     /// For work that keeps those locks for long, and is not stuck.
     pub fn record_progress(&self) {
-        *self.progress.0.lock() = Some(Moment::now());
+        *self.progress.last.lock() = Some(Moment::now());
+    }
+
+    /// Lets a standby take over. If none does, this leader becomes valid again after the `pause`.
+    pub fn pause_renewals(&self, pause: std::time::Duration) {
+        *self.progress.paused_until.lock() = Moment::now() + pause;
     }
 
     pub fn is_deposed(&self) -> bool {
