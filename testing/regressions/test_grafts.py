@@ -34,7 +34,8 @@ def spawn_meta(lab: Lab, volume: int) -> Command:
     place = ["--listen", "127.0.0.1:7011", "--store", lab.scratch / "store"]
     meta = lab.spawn(lab.binary, "meta", "--volume", volume, *place, *cluster)
     wait_until(
-        lambda: sum(bool(it["term"]) for it in lab.status()["metas"]) == 2, "the new volume has a leader"
+        lambda: {0, volume} <= {it["volume"] for it in lab.status()["metas"] if it["term"]},
+        "the new volume has a leader",
     )
     return meta
 
@@ -58,6 +59,22 @@ def test_a_volume_is_grafted_once_under_the_previous_releases_meta(lab: Lab) -> 
     for path, is_allowed in ("/first", True), ("/second", False):
         graft = lab.run(new, "graft", lab.directory, "--volume", 1, "--at", path, check=False)
         expect((graft.status == 0) == is_allowed, f"the graft at {path} says {graft.stderr!r}")
+
+
+def test_only_one_of_two_simultaneous_grafts_of_a_volume_succeeds(lab: Lab) -> None:
+    lab.up("--volumes=2", mounts=1)
+    spawn_meta(lab, 2)
+    for parent in (parents := ["teams", "volume-1/teams"]):
+        lab.path(0, parent).mkdir()
+    time.sleep(2)  # A directory that has just changed is not leased.
+    for parent in parents:
+        os.listdir(lab.path(0, parent))
+    lab.do("pause", "mount-0")  # Both grafts must wait for its leases.
+    grafts = [
+        lab.spawn(lab.binary, "graft", lab.directory, "--volume=2", f"--at=/{it}/new") for it in parents
+    ]
+    outcomes = [graft.result() for graft in grafts]
+    expect([it.status for it in outcomes].count(0) == 1, f"the grafts give {outcomes}")
 
 
 def test_a_graft_cannot_be_moved_by_renaming_its_parent(lab: Lab) -> None:

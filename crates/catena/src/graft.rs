@@ -5,7 +5,7 @@ use std::path::{Component, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use catena_client::{Client, Config, ROOT};
+use catena_client::{Client, Config, Lock, LockFamily, LockKind, ROOT};
 use catena_meta::restore::Image;
 use catena_wire::manager::Status;
 use catena_wire::meta::{Reply, Request, VolumeId};
@@ -40,16 +40,27 @@ pub fn run(graft: &Graft) -> Result<()> {
         status.metas.iter().any(|meta| meta.volume == u32::from(*volume) && meta.term.is_some()),
         "no meta server leads volume {volume}: start `catena meta --volume {volume}` first"
     );
-    check_ungrafted(&connected, &status, VolumeId(*volume))?;
     let (credentials, managers) = cluster.resolve()?;
     let client = Client::connect(Config::new(credentials, managers))?;
-    let outcome = attach(&client, graft).with_context(|| format!("cannot graft at {}", at.display()));
+    let outcome = exclude_other_grafts(&client, *volume)
+        .and_then(|()| check_ungrafted(&connected, &status, VolumeId(*volume)))
+        .and_then(|()| attach(&client, graft).with_context(|| format!("cannot graft at {}", at.display())));
     client.shutdown()?;
     outcome?;
     output.report(
         &serde_json::json!({ "volume": volume, "at": at.to_string_lossy() }),
         format!("Volume {volume} is at {}.", at.display()),
     )
+}
+
+/// No transaction spans volumes, so commands that graft one volume take turns. The lock is on a byte of the root directory,
+/// where no mount takes any, and ends with the client's session.
+fn exclude_other_grafts(client: &Client, volume: u16) -> Result<()> {
+    let byte = u64::from(volume);
+    let lock =
+        Lock { family: LockFamily::Posix, kind: LockKind::Write, owner: 0, pid: 0, start: byte, end: byte };
+    let outcome = client.opendir(ROOT).and_then(|root| client.lock(root, lock, true));
+    outcome.context("nothing was changed: cannot lock the root directory")
 }
 
 /// Asks every volume in which `volume` could be grafted.
