@@ -687,13 +687,33 @@ def test_an_open_fifo_or_a_working_directory_outlasts_its_name(lab, kind):
 
 
 @known_issue("removed-directory-or-fifo-gives-estale")
+def test_a_removed_file_can_be_opened_through_its_path_descriptor(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(1, "name"), b"data")
+    descriptor = os.open(lab.path(0, "name"), os.O_PATH)
+    os.unlink(lab.path(1, "name"))
+    wait_until(lambda: (space := os.statvfs(lab.path(1))).f_files - space.f_ffree == 1, "meta has deleted it")
+    found = attempt(read_file, f"/proc/self/fd/{descriptor}")
+    expect(found == b"data", f"reading it gives {found!r}")
+
+
 def test_the_mode_of_a_removed_fifo_can_be_changed(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("name")
     os.mkfifo(here)
     fifo = os.open(here, os.O_RDWR)
+    lab.path(0, "directory").mkdir()
+    directory = os.open(lab.path(0, "directory"), os.O_RDONLY)
+    lab.path(1, "directory").rmdir()
     os.unlink(there)
     expect(not (error := eventually(lambda: attempt(os.fchmod, fifo, 0o600))), f"fchmod gives {error!r}")
+    for descriptor in fifo, directory:
+        os.fchmod(descriptor, 0o640)
+        os.fchown(descriptor, 7, 8)
+        os.utime(descriptor, (1, 2))
+        found = os.fstat(descriptor)
+        changed = found.st_mode & 0o777, found.st_uid, found.st_gid, found.st_atime, found.st_mtime
+        expect(changed == (0o640, 7, 8, 1, 2), f"fstat gives {found}")
 
 
 def test_several_threads_can_open_a_renamed_file_in_a_moved_directory_beside_renames(lab):

@@ -107,7 +107,10 @@ impl Adapter {
             self.truncate(node, header, &lock, handle, changes)?
         } else {
             lock.measure()?;
-            let changed = self.change_if_permitted(node, header, changes);
+            let changed = match self.change_if_permitted(node, header, changes) {
+                Err(Errno::STALE) => self.change_deleted(node, header, changes),
+                changed => changed,
+            };
             self.sizes.deflate(node, Some(&lock));
             (lock.keep_size(changed?), None)
         };

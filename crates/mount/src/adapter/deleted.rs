@@ -5,14 +5,15 @@
 //! the kernel's own copy of the attributes.
 
 use std::collections::HashSet;
+use std::time::SystemTime;
 
-use catena_client::{Attributes, InodeId, Kind};
+use catena_client::{AttributeChanges, Attributes, InodeId, Kind, NewTime};
 use parking_lot::Mutex;
 use rustix::fs::{StatxTimestamp, makedev};
 use rustix::io::{Errno, Result};
 
-use super::Adapter;
 use super::attributes::{attr_reply, join_time};
+use super::{Adapter, ToErrno};
 use crate::fuse::abi::InHeader;
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::own_calls::remembered_status;
@@ -35,17 +36,53 @@ impl DeletedDirectories {
 impl Adapter {
     /// Answers a `GETATTR` for which meta has no inode.
     pub(super) fn getattr_of_deleted(&self, node: u64, header: InHeader) -> Result<Vec<u8>> {
-        // Neither the root nor a snapshot's view is recorded.
-        let is_recorded = self.nodes.all(InodeId(header.node)).contains(&node);
-        let found = is_recorded.then(|| remembered_attributes(node)).flatten().ok_or(Errno::STALE)?;
+        let found = self.attributes_of_deleted(node, header)?;
         if found.kind == Kind::Directory {
             self.deleted_directories.0.lock().insert(node);
-        } else if self.inspections.run(header, move || caller::system_call(header.pid))
-            != Some(SystemCall::OnDescriptor)
-        {
+        } else if !self.is_on_descriptor(header) {
             return Err(Errno::STALE);
         }
         Ok(attr_reply(found))
+    }
+
+    /// Answers a `SETATTR` that gave `ESTALE`. The kernel has checked it against its copy, which is the only one left.
+    /// An open regular file is held, so it gets here only if it has been lost.
+    pub(super) fn change_deleted(
+        &self,
+        node: u64,
+        header: InHeader,
+        changes: AttributeChanges,
+    ) -> Result<Attributes> {
+        let is_deleted =
+            self.client.getattr(InodeId(header.node)).errno().is_err_and(|it| it == Errno::STALE);
+        if !is_deleted || !self.is_on_descriptor(header) {
+            return Err(Errno::STALE);
+        }
+        let (found, now) = (self.attributes_of_deleted(node, header)?, SystemTime::now());
+        if found.kind == Kind::File {
+            return Err(Errno::STALE);
+        }
+        let time = |new| if let NewTime::At(time) = new { time } else { now };
+        Ok(Attributes {
+            permissions: changes.permissions.unwrap_or(found.permissions),
+            uid: changes.uid.unwrap_or(found.uid),
+            gid: changes.gid.unwrap_or(found.gid),
+            accessed: changes.accessed.map_or(found.accessed, time),
+            modified: changes.modified.map_or(found.modified, time),
+            changed: now,
+            ..found
+        })
+    }
+
+    fn attributes_of_deleted(&self, node: u64, header: InHeader) -> Result<Attributes> {
+        // Neither the root nor a snapshot's view is recorded.
+        let is_recorded = self.nodes.all(InodeId(header.node)).contains(&node);
+        is_recorded.then(|| remembered_attributes(node)).flatten().ok_or(Errno::STALE)
+    }
+
+    fn is_on_descriptor(&self, header: InHeader) -> bool {
+        self.inspections.run(header, move || caller::system_call(header.pid))
+            == Some(SystemCall::OnDescriptor)
     }
 }
 
