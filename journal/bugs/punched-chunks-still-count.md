@@ -12,13 +12,14 @@
 No earlier commit may, or the owner could create one again under the identifier that is being deleted.
 The owner gives the file up in the background after such a punch, because that drops the file's pages, which the kernel has locked during the call.
 
-A punch that takes a chunk's end also reads the part before it. If that is all zeros, the chunk is empty too. So a log may be trimmed from its front in any pieces, from any host.
+A client also remembers the range that its adjoining punches have covered. Once that covers a chunk, and the chunk reads as zeros, it is empty too.
+A first attempt went by the zeros alone, so that it would work across hosts. A punch of 4 KiB then gave away the quota of 4 MiB that had been preallocated.
 
-**Still open.** An empty chunk still counts if its end was punched before the rest, if the host dies before it has given the file up, or if the layout has 16,384 runs. Punching the whole chunk again gives it back, except in the last case.
+**Still open.** An empty chunk still counts if its pieces were punched by different hosts, out of order, or so far apart that the host had forgotten the file. So it does if the host dies before it has given the file up, or if the layout has 16,384 runs. Punching the whole chunk again gives it back, except in the last case.
 
-**Cost.** A punch that begins inside a chunk and reaches its end reads up to 4 MiB. Zeros that a program wrote before it in that chunk become a hole too.
+**Cost.** A punch that completes a chunk reads it.
 Each punch of a whole chunk ends a write epoch, and drops the file's cached pages. The quota comes back a moment after the call returns.
 The chunks are deleted, as by a truncate. So [a restore](../../docs/operations.md#back-up-and-restore) of an earlier backup lists the file as damaged, and that range gives `EIO`, even if it has been written again.
 
-**Test.** `test_punches_of_half_a_chunk_each_give_back_the_quota_of_whole_chunks` is expected to fail when it punches backwards.
-For the fix: its other case, `test_a_punch_gives_back_the_quota_of_whole_chunks` and `test_chunks_that_are_written_again_after_a_punch_keep_their_bytes` in `testing/regressions/test_posix_gaps.py`, and `emptied_chunks_are_unbound_only_when_the_ownership_ends` in `crates/meta/src/volume/tests/writing.rs`.
+**Test.** `test_punches_of_half_a_chunk_each_give_back_the_quota_of_whole_chunks` is expected to fail with two hosts.
+For the fix: its other cases, `test_a_punch_of_a_chunks_end_leaves_the_zeros_before_it_allocated`, `test_a_punch_gives_back_the_quota_of_whole_chunks` and `test_chunks_that_are_written_again_after_a_punch_keep_their_bytes` in `testing/regressions/test_posix_gaps.py`, and `emptied_chunks_are_unbound_only_when_the_ownership_ends` in `crates/meta/src/volume/tests/writing.rs`.

@@ -9,15 +9,14 @@
 **Cause.** A bound chunk counts as wholly written (`meta/src/volume/preallocations.rs`), while the drives count only its bytes.
 
 **Fix.** The first write to a preallocated hole [is padded with zeros](../padded-chunks.md) to the whole chunk, or to the file's size. So the drives hold what meta counts, and later writes are overwrites.
-In a shared file such a write takes a range lease, however small it is, and meta binds no empty chunks ahead of it.
 
 **Cost.** Up to 4 MiB is written for the first write to each preallocated chunk. A program that fills a preallocated file in synced pieces writes it twice.
-That write is now buffered in a shared file too, where it used to be durable at once.
 
 **Still open.** These chunks are not padded, and keep room only for the bytes that they hold:
 
-- One that a synchronous write creates in a shared file. A range lease would make the loss of that host an error for others, and zeros from meta could arrive after a client's bytes.
+- One that meta creates for a small or synchronous write to a shared file. Zeros from meta could arrive after a client's bytes.
+  Giving such a write a range lease was tried, and kept the room. But the write was then buffered, so it was lost with its host, and other hosts' syncs gave `EIO`.
 - One that existed before the `fallocate`, or that a host creates which was already sharing the file then.
 - The part beyond the file's size, with `FALLOC_FL_KEEP_SIZE`, once a later write has skipped it.
 
-**Test.** `test_a_preallocated_chunk_keeps_its_room_after_a_small_write` and `test_small_writes_of_two_hosts_keep_a_preallocation_and_each_others_bytes` in `testing/regressions/test_room.py`. The second is expected to fail with `O_SYNC`.
+**Test.** `test_a_preallocated_chunk_keeps_its_room_after_a_small_write` and `test_small_writes_of_two_hosts_keep_a_preallocation_and_each_others_bytes` in `testing/regressions/test_room.py`. The second is expected to fail.

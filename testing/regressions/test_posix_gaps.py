@@ -187,18 +187,31 @@ def test_a_punch_gives_back_the_quota_of_whole_chunks(lab):
     expect(outcome == 0, f"beside 4 MiB of data, reserving 32 of 40 MiB gives {outcome!r}")
 
 
-@pytest.mark.parametrize("direction", [1, pytest.param(-1, marks=known_issue("punched-chunks-still-count"))])
-def test_punches_of_half_a_chunk_each_give_back_the_quota_of_whole_chunks(lab, direction):
-    lab.up(mounts=1)
+@pytest.mark.parametrize(
+    "direction, hosts", [(1, 1), (-1, 1), pytest.param(1, 2, marks=known_issue("punched-chunks-still-count"))]
+)
+def test_punches_of_half_a_chunk_each_give_back_the_quota_of_whole_chunks(lab, direction, hosts):
+    lab.up(mounts=hosts)
     lab.admin("quota", "--bytes", "40M")
     write_file(lab.path(0, "log"), b"r" * 32 * MIB)
-    descriptor = os.open(lab.path(0, "log"), os.O_WRONLY)
-    for offset in range(0, 30 * MIB, 2 * MIB)[::direction]:
-        checked(libc.fallocate(descriptor, PUNCH_HOLE | KEEP_SIZE, offset, 2 * MIB))
-    os.close(descriptor)
+    descriptors = [os.open(path, os.O_WRONLY) for path in lab.paths("log")]
+    for turn, offset in enumerate(range(0, 30 * MIB, 2 * MIB)[::direction]):
+        checked(libc.fallocate(descriptors[turn % hosts], PUNCH_HOLE | KEEP_SIZE, offset, 2 * MIB))
+    for descriptor in descriptors:
+        os.close(descriptor)
     assert read_file(lab.path(0, "log")) == bytes(30 * MIB) + b"r" * 2 * MIB
     outcome = allocate(os.open(lab.path(0, "next"), os.O_WRONLY | os.O_CREAT), 0, 32)
     expect(outcome == 0, f"beside 4 MiB of data, reserving 32 of 40 MiB gives {outcome!r}")
+
+
+def test_a_punch_of_a_chunks_end_leaves_the_zeros_before_it_allocated(lab):
+    lab.up()
+    write_file(lab.path(0, "file"), bytes(8 * MIB))
+    descriptor = os.open(lab.path(0, "file"), os.O_WRONLY)
+    checked(libc.fallocate(descriptor, PUNCH_HOLE | KEEP_SIZE, 3 * MIB, MIB))
+    os.close(descriptor)
+    has_shrunk = eventually(lambda: lab.path(1, "file").stat().st_blocks * 512 < 7 * MIB, 3)
+    expect(not has_shrunk, "bytes that were not punched have lost their quota")
 
 
 def test_chunks_that_are_written_again_after_a_punch_keep_their_bytes(lab):

@@ -21,6 +21,7 @@ from harness import (
     in_thread,
     known_issue,
     libc,
+    read_file,
     wait_until,
     write_file,
 )
@@ -134,12 +135,10 @@ def test_a_preallocated_chunk_keeps_its_room_after_a_small_write(lab: Lab) -> No
     expect_room(file, 512)
 
 
-@pytest.mark.parametrize(
-    "flags", [0, pytest.param(os.O_SYNC, marks=known_issue("small-write-ends-a-preallocation"))]
-)
-def test_small_writes_of_two_hosts_keep_a_preallocation_and_each_others_bytes(lab: Lab, flags: int) -> None:
+@known_issue("small-write-ends-a-preallocation")
+def test_small_writes_of_two_hosts_keep_a_preallocation_and_each_others_bytes(lab: Lab) -> None:
     up(lab)
-    files, expected = [create(path, flags) for path in lab.paths("reserved")], bytearray(128 * MIB)
+    files, expected = [create(path) for path in lab.paths("reserved")], bytearray(128 * MIB)
     os.posix_fallocate(files[0], 0, len(expected))
     for start, host in itertools.product(range(0, len(expected), CHUNK), range(2)):
         os.pwrite(files[host], b"h", offset := start + PAGE * (host + 1))
@@ -150,6 +149,18 @@ def test_small_writes_of_two_hosts_keep_a_preallocation_and_each_others_bytes(la
     fill(other := create(lab.path(1, "other")))
     os.close(other)
     expect_room(files[0], 128)
+
+
+def test_a_small_shared_write_to_a_preallocated_file_outlives_its_host(lab: Lab) -> None:
+    lab.up()
+    files = [create(path) for path in lab.paths("reserved")]
+    os.posix_fallocate(files[0], 0, 8 * CHUNK)
+    for file in files * 3:
+        os.pwrite(file, b"shared", 0)
+    os.pwrite(files[1], b"record", 5 * CHUNK)
+    lab.kill("mount-1")
+    found = attempt(read_file, lab.path(0, "reserved"), 5 * CHUNK, 6, seconds=60)
+    expect(found == b"record", f"another host reads {found!r}")
 
 
 def test_a_write_waits_for_the_space_of_a_shared_file_that_was_just_deleted(lab: Lab) -> None:

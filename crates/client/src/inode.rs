@@ -134,6 +134,8 @@ pub(crate) struct State {
     pub shared: SharedUse,
     /// They last while the file is open for writing, since a writer that pauses loses its lease mode.
     pub streams: Streams,
+    /// The bytes that this client's latest adjoining punches have covered together.
+    pub punched: std::ops::Range<u64>,
     /// Appends that have returned and may not be durable. They outlast any lease mode.
     pub pending_appends: PendingAppends,
 
@@ -233,6 +235,7 @@ impl State {
             readers_awaited_until: Moment::ZERO,
             shared: SharedUse::default(),
             streams: Streams::default(),
+            punched: 0..0,
             pending_appends: PendingAppends::default(),
             readers: 0,
             locating_readers: 0,

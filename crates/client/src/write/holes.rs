@@ -95,6 +95,7 @@ impl Core {
         // Meta sets nothing aside for a chunk that is still bound, so such a chunk must stay bound.
         let mut state = inode.state.lock();
         state.owner.iter_mut().for_each(|owner| owner.emptied.unbind(indexes(range)));
+        state.punched = 0..0;
         inode.wait_while(&mut state, |state| state.committing_epoch.is_some())?;
         drop(state);
         let began = Instant::now();
@@ -263,28 +264,39 @@ impl Core {
             record_punch(state);
             outcome.inspect_err(|error| self.fail_owner(inode, state, epoch, error.clone()))
         })?;
-        if is_punch {
-            let first = range.start.div_ceil(CHUNK) - u64::from(self.has_finished_chunk(state, &range));
-            let end = if range.end == size { size.div_ceil(CHUNK) } else { range.end / CHUNK };
+        if is_punch && !range.is_empty() {
+            let emptied = self.emptied_chunks(state, &range, size);
             if let Some(owner) = state.owner_at(epoch) {
-                owner.emptied.overlay(&layout.slice(first..end));
+                owner.emptied.overlay(&layout.slice(emptied));
             }
         }
         Ok(())
     }
 
-    /// Whether a punch that begins inside a chunk has taken the rest of it, and only zeros lie before. That is how a log
-    /// is trimmed from its front, in pieces that may be days apart, or come from different hosts.
-    fn has_finished_chunk(&self, state: &mut Guard<'_>, punched: &Range<u64>) -> bool {
-        let before =
-            Piece { index: punched.start / CHUNK, offset: 0, length: (punched.start % CHUNK) as u32 };
-        let may_be_empty = before.length > 0
-            && punched.end / CHUNK > before.index
-            && state.frozen.check_not_lost(&(before.start()..punched.start)).is_ok();
-        let chunk = state.locate(before.index).filter(|_| may_be_empty);
-        chunk.is_some_and(|chunk| {
-            Guard::unlocked(state, || self.without_trailing_zeros(chunk, before).length == 0)
-        })
+    /// The chunks that this punch has covered, alone or with the adjoining punches before it. Another host may have
+    /// written since those, so such a chunk is read.
+    fn emptied_chunks(&self, state: &mut Guard<'_>, range: &Range<u64>, size: u64) -> Range<u64> {
+        let covered = |bytes: &Range<u64>| {
+            bytes.start.div_ceil(CHUNK)..if bytes.end >= size {
+                size.div_ceil(CHUNK)
+            } else {
+                bytes.end / CHUNK
+            }
+        };
+        let Range { start, end } = state.punched;
+        let adjoins = start <= range.end && range.start <= end;
+        state.punched = if adjoins { start.min(range.start)..end.max(range.end) } else { range.clone() };
+        let (alone, together, touched) = (covered(range), covered(&state.punched), indexes(range));
+        let mut is_empty = |index| {
+            let chunk = state.locate(index).filter(|_| together.contains(&index));
+            let is_intact = state.frozen.check_not_lost(&(index * CHUNK..(index + 1) * CHUNK)).is_ok();
+            let is_zeros =
+                |chunk| self.without_trailing_zeros(chunk, piece_of(&(0..size), index)).length == 0;
+            alone.contains(&index)
+                || is_intact && chunk.is_some_and(|it| Guard::unlocked(state, || is_zeros(it)))
+        };
+        let (first, last) = (touched.start + u64::from(!is_empty(touched.start)), touched.end - 1);
+        first..if last == touched.start || is_empty(last) { touched.end } else { last }
     }
 }
 

@@ -71,16 +71,10 @@ impl Write<'_> {
             let is_in_hole = state.layout.place(offset / CHUNK).is_none();
             let before = state.streams.extend(&(offset..offset.saturating_add(length)), is_in_hole);
             let is_sequential = before + length >= MIN_STREAM_BYTES;
-            // Meta would create the chunk empty. Only the holder of a lease can fill it with zeros.
-            let needs_padding = state.is_preallocated() && offset + length <= state.attributes.size;
-            let ahead = if before == 0 || !is_sequential {
-                0
-            } else {
-                (2 * before / CHUNK).clamp(*AHEAD.start(), *AHEAD.end())
-            };
+            let ahead =
+                if before == 0 { 0 } else { (2 * before / CHUNK).clamp(*AHEAD.start(), *AHEAD.end()) };
             // A synchronous write would be published at once, and is quicker written through.
-            let left =
-                if (is_sequential || needs_padding) && !is_synchronous { MAX_REQUESTS_PER_CALL } else { 0 };
+            let left = if is_sequential && !is_synchronous { MAX_REQUESTS_PER_CALL } else { 0 };
             LeaseRequests { left, ahead }
         })
     }

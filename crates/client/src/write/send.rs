@@ -65,6 +65,10 @@ impl Core {
         is_streaming: bool,
         credit: &mut Credit,
     ) {
+        if piece.start() < state.punched.end && state.punched.start < piece.start() + u64::from(piece.length)
+        {
+            state.punched = 0..0;
+        }
         let zeros = state.padded_length(piece).map(|length| Dirty::zeros(length, credit));
         let buffer = state
             .write_behind()

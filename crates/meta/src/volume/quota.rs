@@ -127,11 +127,6 @@ impl QuotaLedger {
         self.preallocated_bytes
     }
 
-    /// The part of the file's preallocation that no writer has been granted yet.
-    pub fn unleased_preallocation(&self, inode: InodeId) -> u64 {
-        self.granted_to(inode) - self.leased_to(inode)
-    }
-
     pub fn granted_to(&self, inode: InodeId) -> u64 {
         self.leased_to(inode).max(self.preallocated_to(inode))
     }
@@ -267,7 +262,7 @@ impl Volume {
         let holes = needed.end - needed.start - file.layout.slice(needed).chunk_count();
         let growth =
             file.allocated_bytes_with(holes, file.record.size.max(written.end)) - file.allocated_bytes();
-        let preallocated = self.quota_ledger.unleased_preallocation(inode);
+        let preallocated = self.quota_ledger.granted_to(inode) - self.quota_ledger.leased_to(inode);
         if growth <= free.saturating_add(preallocated) { Ok(()) } else { Err(self.refusal_of_bytes()) }
     }
 

@@ -81,8 +81,7 @@ impl Volume {
             return Err(AttemptError::Wait(inode));
         }
         let end = if self.backlogs.is_pending(inode) { end.min(self.tree.end_index(inode)) } else { end };
-        let preallocated = (self.quota_ledger.unleased_preallocation(inode) / CHUNK).min(needed.end - start);
-        let end = end.min(start.saturating_add(preallocated.max(self.spare_bytes() / CHUNK)));
+        let end = end.min(start.saturating_add(self.spare_bytes() / CHUNK));
         let is_free = |&index: &u64| {
             layout.place(index).is_none()
                 && !self.tree.is_leased(inode, index)

@@ -406,9 +406,7 @@ impl Volume {
             let mut before = needed.start.saturating_sub(2)..needed.start;
             let layout = &self.tree.inodes[&inode].layout;
             let is_dense = !before.is_empty() && before.all(|index| layout.place(index).is_some());
-            // An empty chunk would use up a preallocation, and keep none of its room.
-            let ahead =
-                if is_dense && !self.tree.preallocations.contains_key(&inode) { BIND_AHEAD } else { 0 };
+            let ahead = if is_dense { BIND_AHEAD } else { 0 };
             let end = (needed.end + ahead).min(indexes(&(0..MAX_FILE_BYTES)).end);
             return Err(self.gather_holes(inode, needed.start..end));
         }
