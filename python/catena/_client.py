@@ -251,10 +251,12 @@ class Client:
 
 
 _SHARED: dict[Settings, Client] = {}
+# Apart from those of the file systems, because a task may close the client that it was sent.
+_UNPICKLED: dict[Settings, Client] = {}
 
 
 def _unpickle(settings: Settings, has_connected: bool) -> Client:
-    client = Client(**asdict(settings))._shared()
+    client = _UNPICKLED.setdefault(settings, Client(**asdict(settings)))
     client._has_connected |= has_connected
     return client
 

@@ -11,6 +11,7 @@ import hashlib
 import json
 import multiprocessing
 import os
+import resource
 import stat
 import sys
 import tempfile
@@ -26,12 +27,16 @@ if TYPE_CHECKING:
     from ._client import Settings
 
 # It forks first, so that the proxy is nobody's child, and keeps none of its starter's pipes open.
+# Some builds of Python close a range number by number. The listing includes its own, closed descriptor.
 _PROGRAM = """
-import json, os, sys, types
+import json, os, resource, sys, types
 if os.fork():
     os._exit(0)
 os.setsid()
-os.closerange(3, 2**31 - 1)
+for descriptor in map(int, os.listdir("/proc/self/fd")):
+    os.closerange(max(3, descriptor), descriptor + 1)
+for limit in map(int, sys.argv[3:]):
+    resource.setrlimit(limit, resource.getrlimit(limit)[1:] * 2)
 sys.path.insert(0, sys.argv[1])
 import _native
 os.chdir("/")
@@ -40,6 +45,9 @@ _native.serve_proxy(types.SimpleNamespace(**settings), min(settings["wait_second
 """
 
 _RETRY_PAUSE_SECONDS = 0.05
+
+# One job's limits must not bind another. A proxy lifts its soft ones, and serves one set of hard ones.
+_LIMITS = [getattr(resource, f"RLIMIT_{name}") for name in ("AS", "CPU", "DATA", "FSIZE", "NOFILE", "NPROC")]
 
 # Closing any descriptor of a file would drop this process's lock on it, so they stay open.
 _lock_files: dict[Path, int] = {}
@@ -61,6 +69,7 @@ def connect(settings: Settings, waits_for_ever: bool) -> _native.Session | None:
         return None
     library = os.path.dirname(_native.__file__)
     command = [sys.executable, "-I", "-S", "-c", _PROGRAM, library, json.dumps(asdict(settings))]
+    command += map(str, _LIMITS)
     # The proxy may have been started by another job, and gives up by that job's limit.
     gives_up_at = time.monotonic() + (settings.wait_seconds or 0)
     while True:
@@ -88,6 +97,7 @@ def _socket_path(settings: Settings) -> Path:
         Path(settings.credentials).read_bytes(),
         (settings.credentials, settings.managers, settings.encrypt_bulk),
         (settings.read_ahead_mib, settings.cache_mib),
+        [resource.getrlimit(limit)[1] for limit in _LIMITS],
         (library.st_size, library.st_mtime_ns),
     )
     return directory / hashlib.sha256(repr(identity).encode()).hexdigest()[:20]

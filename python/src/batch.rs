@@ -211,8 +211,9 @@ pub fn in_parallel<T: Send>(
     };
     thread::scope(|scope| {
         for _ in 0..helpers {
-            let _ =
-                thread::Builder::new().name("batch".into()).spawn_scoped(scope, || interrupt.guard(drain));
+            let _ = catena_wire::without_signals(|| {
+                thread::Builder::new().name("batch".into()).spawn_scoped(scope, || interrupt.guard(drain))
+            });
         }
         drain();
     });

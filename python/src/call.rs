@@ -120,11 +120,15 @@ extern "C" fn on_interrupt(signal: c_int) {
     interrupt.inspect(|interrupt| interrupt.raise());
 }
 
-/// The public `signal` module wraps these in a conversion that takes microseconds.
-pub fn raises_keyboard_interrupt(python: Python<'_>) -> PyResult<bool> {
+/// The public `signal` module wraps this in a conversion that takes microseconds.
+pub fn python_handler(python: Python<'_>, signal: c_int) -> PyResult<Bound<'_, PyAny>> {
     static GET_HANDLER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    GET_HANDLER.import(python, "_signal", "getsignal")?.call1((signal,))
+}
+
+pub fn raises_keyboard_interrupt(python: Python<'_>) -> PyResult<bool> {
     static DEFAULT_HANDLER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    let handler = GET_HANDLER.import(python, "_signal", "getsignal")?.call1((libc::SIGINT,))?;
+    let handler = python_handler(python, libc::SIGINT)?;
     Ok(handler.is(DEFAULT_HANDLER.import(python, "_signal", "default_int_handler")?))
 }
 

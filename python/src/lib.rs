@@ -38,6 +38,8 @@ mod _native {
 
     #[pymodule_init]
     fn start(python: pyo3::Python<'_>) -> pyo3::PyResult<()> {
+        catena_wire::leave_signals_to_the_program();
+        crate::sigterm::note_python_handler(python)?;
         crate::process::watch_for_fork();
         crate::process::watch_for_finalisation(python);
         // Its imports would fail if their first use were a finaliser's, at exit.

@@ -1,5 +1,6 @@
 //! One client of the cluster, and its calls by path.
 
+use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -9,9 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_client::{
-    Client, Config, InodeId, OpenOptions, RenameMode, Result, Schedule, SnapshotInfo, default_host_cache_mib,
+    Client, Config, Error, InodeId, OpenOptions, RenameMode, Result, Schedule, SnapshotInfo,
+    default_host_cache_mib,
 };
-use pyo3::exceptions::PyValueError;
+use parking_lot::Mutex;
+use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
 
 use crate::backend::Backend;
@@ -75,7 +78,17 @@ pub fn serve_proxy(python: Python<'_>, settings: Settings, wait_seconds: u32) ->
 
 #[pyclass(frozen, module = "catena._native")]
 /// A connection to the cluster, as the Python package holds it.
-pub struct Session(Arc<Backend>);
+pub struct Session {
+    backend: Arc<Backend>,
+    /// By source, the errors of renames that the program has yet to receive. A directory's rename reports a loss only once.
+    unreported: Mutex<HashMap<OsString, Error>>,
+}
+
+impl From<Backend> for Session {
+    fn from(backend: Backend) -> Self {
+        Self { backend: backend.into(), unreported: Mutex::default() }
+    }
+}
 
 #[pymethods]
 impl Session {
@@ -83,19 +96,17 @@ impl Session {
     fn connect(python: Python<'_>, settings: Settings, wait_seconds: Option<u32>) -> PyResult<Self> {
         let config =
             Config { wait_seconds: wait_seconds.unwrap_or(u32::MAX), ..settings.config(PROCESS_CACHE_MIB)? };
-        call(python, OsStr::new(""), || {
-            Ok(Self(Backend::Own(LocalClient::new(Client::connect(config)?)).into()))
-        })
+        call(python, OsStr::new(""), || Ok(Backend::Own(LocalClient::new(Client::connect(config)?)).into()))
     }
 
     /// A session that can only read. If no proxy listens at `socket`, `command` starts one.
     #[staticmethod]
     fn through_proxy(python: Python<'_>, socket: PathBuf, command: Vec<OsString>) -> PyResult<Self> {
-        call(python, OsStr::new(""), || Ok(Self(Backend::proxy(socket, command)?.into())))
+        call(python, OsStr::new(""), || Ok(Backend::proxy(socket, command)?.into()))
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
-        call(python, OsStr::new(""), || self.0.close())
+        call(python, OsStr::new(""), || self.backend.close())
     }
 
     /// With the flags and the mode of `os.open`.
@@ -106,13 +117,13 @@ impl Session {
             options: OpenOptions::from_flags(flags),
         };
         let (file, handle) = self.by_path(python, &path, |paths, path| paths.open(path, opening))?;
-        Ok(Handle::new(self.0.clone(), handle, file.inode, path))
+        Ok(Handle::new(self.backend.clone(), handle, file.inode, path))
     }
 
     /// Opens for reading what an ancestor of this process had open, whatever has become of its name.
     fn reopen(&self, python: Python<'_>, path: OsString, inode: u64) -> PyResult<Handle> {
-        let handle = call(python, &path, || self.0.reader().open_to_read(InodeId(inode)))?;
-        Ok(Handle::new(self.0.clone(), handle, InodeId(inode), path))
+        let handle = call(python, &path, || self.backend.reader().open_to_read(InodeId(inode)))?;
+        Ok(Handle::new(self.backend.clone(), handle, InodeId(inode), path))
     }
 
     fn stat(&self, python: Python<'_>, path: OsString, follow: bool) -> PyResult<Status> {
@@ -129,11 +140,11 @@ impl Session {
         let (directory, names) = self.by_path(python, &path, |paths, path| paths.list_to_scan(path))?;
         let mut entries: Vec<_> = names.into_iter().map(|name| (name, None)).collect();
         let stat = |(name, found): &mut (Vec<u8>, _)| {
-            let reader = self.0.reader();
+            let reader = self.backend.reader();
             let outcome = match reader.lookup(directory, name).and_then(|entry| reader.getattr(entry.inode)) {
                 // The entry has just been removed or replaced, or the directory has.
                 Err(error) if error.errno() == libc::ESTALE => {
-                    Paths::run(&self.0, |paths| paths.stat(&[path.as_bytes(), name].join(&b'/'), false))
+                    Paths::run(&self.backend, |paths| paths.stat(&[path.as_bytes(), name].join(&b'/'), false))
                 }
                 outcome => outcome,
             };
@@ -160,7 +171,7 @@ impl Session {
         path: OsString,
         inode: u64,
     ) -> PyResult<Vec<(Vec<u8>, Vec<u8>)>> {
-        call(python, &path, || extended_attributes(self.0.client()?, InodeId(inode)))
+        call(python, &path, || extended_attributes(self.backend.client()?, InodeId(inode)))
     }
 
     /// For a copy that the caller has just made. `path` is only for the error.
@@ -171,7 +182,7 @@ impl Session {
         inode: u64,
         original: Original,
     ) -> PyResult<()> {
-        call(python, &path, || copy_attributes(self.0.client()?, &original, InodeId(inode)))
+        call(python, &path, || copy_attributes(self.backend.client()?, &original, InodeId(inode)))
     }
 
     /// With `copied`, a `stat_result`, it gives `EBUSY` if the name leads to anything else by now.
@@ -190,7 +201,19 @@ impl Session {
 
     fn rename(&self, python: Python<'_>, source: OsString, target: OsString, replace: bool) -> PyResult<()> {
         let mode = if replace { RenameMode::Replace } else { RenameMode::NoReplace };
-        self.by_path(python, &source, |paths, source| paths.rename(source, target.as_bytes(), mode))
+        let outcome = self.by_path(python, &source, |paths, from| {
+            let earlier = self.unreported.lock().get(&source).cloned();
+            earlier.map_or_else(|| paths.rename(from, target.as_bytes(), mode), Err).inspect_err(|error| {
+                if error.errno() == libc::EIO {
+                    self.unreported.lock().insert(source.clone(), error.clone());
+                }
+            })
+        });
+        if outcome.as_ref().is_err_and(|error| error.is_instance_of::<PyOSError>(python)) {
+            python.check_signals()?;
+            self.unreported.lock().remove(&source);
+        }
+        outcome
     }
 
     fn symlink(&self, python: Python<'_>, target: OsString, path: OsString) -> PyResult<()> {
@@ -254,6 +277,6 @@ impl Session {
         path: &OsStr,
         work: impl Fn(&Paths<'_>, &[u8]) -> Result<T> + Sync,
     ) -> PyResult<T> {
-        call(python, path, || Paths::run(&self.0, |paths| work(paths, path.as_bytes())))
+        call(python, path, || Paths::run(&self.backend, |paths| work(paths, path.as_bytes())))
     }
 }

@@ -20,7 +20,7 @@ use std::{mem, ptr};
 use libc::{SA_RESETHAND, SA_SIGINFO, SIG_DFL, SIG_IGN, SIGTERM, sigaction, sighandler_t, siginfo_t};
 use pyo3::prelude::*;
 
-use crate::call::{Handler, action_of, handler_address};
+use crate::call::{Handler, action_of, handler_address, python_handler};
 use crate::process::{self, MAX_ABRUPT_STALL};
 
 type InformedHandler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
@@ -34,6 +34,7 @@ const SENDER_WORDS: usize = 8;
 
 /// The thread that saves the writes, and its process.
 static TERMINATOR: OnceLock<(Thread, u32)> = OnceLock::new();
+static HAS_PYTHON_HANDLER: AtomicBool = AtomicBool::new(false);
 static IS_FATAL: AtomicBool = AtomicBool::new(false);
 /// The interpreter's lock has been taken for good.
 static IS_HALTED: AtomicBool = AtomicBool::new(false);
@@ -44,11 +45,25 @@ static MUST_SAVE: AtomicBool = AtomicBool::new(false);
 /// The writes are saved, and the held signal is being sent again.
 static IS_DUE: AtomicBool = AtomicBool::new(false);
 static SENDER: [AtomicU32; SENDER_WORDS] = [const { AtomicU32::new(0) }; SENDER_WORDS];
-/// The first native handler that was found. A later one may call ours in turn, so taking its place could make a loop.
-static FOREIGN: OnceLock<sigaction> = OnceLock::new();
+/// A native handler is running.
+static IS_PASSING: AtomicBool = AtomicBool::new(false);
+/// The native handlers that have been found. Each has its own stand-in, because it may call the action that it displaced.
+static FOREIGN: [OnceLock<sigaction>; STAND_INS.len()] = [const { OnceLock::new() }; STAND_INS.len()];
+static STAND_INS: [InformedHandler; 8] = [
+    before_foreign::<0>,
+    before_foreign::<1>,
+    before_foreign::<2>,
+    before_foreign::<3>,
+    before_foreign::<4>,
+    before_foreign::<5>,
+    before_foreign::<6>,
+    before_foreign::<7>,
+];
 
 pub fn watch() {
-    if let Ok(terminator) = thread::Builder::new().name("terminator".into()).spawn(await_signals) {
+    if let Ok(terminator) =
+        catena_wire::without_signals(|| thread::Builder::new().name("terminator".into()).spawn(await_signals))
+    {
         TERMINATOR.get_or_init(|| (terminator.thread().clone(), std::process::id()));
         claim();
     }
@@ -62,7 +77,15 @@ pub fn set_python_handler<'py>(
     number: &Bound<'py, PyAny>,
     handler: &Bound<'py, PyAny>,
 ) -> PyResult<Bound<'py, PyAny>> {
-    setter.call1((number, handler)).inspect(|_| claim())
+    let former = setter.call1((number, handler))?;
+    note_python_handler(setter.py())?;
+    claim();
+    Ok(former)
+}
+
+pub fn note_python_handler(python: Python<'_>) -> PyResult<()> {
+    HAS_PYTHON_HANDLER.store(python_handler(python, SIGTERM)?.is_callable(), SeqCst);
+    Ok(())
 }
 
 /// Call before each write, because native code may have changed the signal's action.
@@ -74,11 +97,14 @@ pub fn claim() {
         // SIGTERM does not kill a container's first process.
         SIG_DFL if owner != 1 => set_handler(handler_address(before_default)),
         SIG_DFL | SIG_IGN => {}
-        handler if handler == handler_address(before_default) || handler == before_foreign_address() => {}
-        handler if is_pythons(handler) || FOREIGN.get_or_init(|| found).sa_sigaction != handler => {}
-        _ => {
+        handler if handler == handler_address(before_default) || displaced_by(handler).is_some() => {}
+        handler if is_pythons(handler) => {}
+        handler => {
+            let is_its_own =
+                |foreign: &OnceLock<sigaction>| foreign.get_or_init(|| found).sa_sigaction == handler;
+            let Some(index) = FOREIGN.iter().position(is_its_own) else { return };
             let sa_flags = found.sa_flags & !SA_RESETHAND | SA_SIGINFO;
-            set_action(&sigaction { sa_sigaction: before_foreign_address(), sa_flags, ..found });
+            set_action(&sigaction { sa_sigaction: STAND_INS[index] as sighandler_t, sa_flags, ..found });
         }
     }
 }
@@ -88,8 +114,8 @@ pub fn release() {
     let handler = action_of(SIGTERM).sa_sigaction;
     if handler == handler_address(before_default) {
         set_handler(SIG_DFL);
-    } else if handler == before_foreign_address() {
-        FOREIGN.get().into_iter().for_each(set_action);
+    } else if let Some(foreign) = displaced_by(handler) {
+        set_action(foreign);
     }
 }
 
@@ -100,8 +126,13 @@ pub fn await_outcome() {
     }
 }
 
-/// Whether the handler is in the interpreter's own code. The answer is kept, because finding it out is slow.
+/// The interpreter has native handlers too, such as that of `faulthandler`, which can pass the signal on to the default.
 fn is_pythons(handler: sighandler_t) -> bool {
+    HAS_PYTHON_HANDLER.load(SeqCst) && is_in_interpreter(handler)
+}
+
+/// The answer is kept, because finding it out is slow.
+fn is_in_interpreter(handler: sighandler_t) -> bool {
     static PYTHONS: AtomicUsize = AtomicUsize::new(0);
     let library_of = |address: usize| {
         // SAFETY: zeros are valid, and `dladdr` only compares the address.
@@ -112,7 +143,7 @@ fn is_pythons(handler: sighandler_t) -> bool {
         }
     };
     let in_interpreter = pyo3::ffi::PyErr_CheckSignals as *const () as usize;
-    if PYTHONS.load(SeqCst) == 0 && library_of(handler) == library_of(in_interpreter) {
+    if PYTHONS.load(SeqCst) != handler && library_of(handler) == library_of(in_interpreter) {
         PYTHONS.store(handler, SeqCst);
     }
     PYTHONS.load(SeqCst) == handler
@@ -138,11 +169,17 @@ extern "C" fn before_default(_: c_int) {
 }
 
 /// Runs twice for each signal: as it arrives, and when the terminator has sent it again.
-extern "C" fn before_foreign(signal: c_int, details: *mut siginfo_t, context: *mut c_void) {
+extern "C" fn before_foreign<const INDEX: usize>(
+    signal: c_int,
+    details: *mut siginfo_t,
+    context: *mut c_void,
+) {
     // SAFETY: the details are null, or are longer than this and belong to this call.
     let sender = unsafe { details.cast::<[u32; SENDER_WORDS]>().as_mut() };
     let words = sender.into_iter().flatten().zip(&SENDER);
-    if let Some(terminator) = terminator() {
+    let is_chained =
+        IS_PASSING.load(SeqCst) && action_of(SIGTERM).sa_sigaction != STAND_INS[INDEX] as sighandler_t;
+    if let Some(terminator) = terminator().filter(|_| !is_chained) {
         if !IS_DUE.swap(false, SeqCst) {
             words.for_each(|(word, saved)| saved.store(*word, SeqCst));
             IS_HELD.store(true, SeqCst);
@@ -151,12 +188,13 @@ extern "C" fn before_foreign(signal: c_int, details: *mut siginfo_t, context: *m
         }
         words.for_each(|(word, saved)| *word = saved.load(SeqCst));
     }
-    let Some(foreign) = FOREIGN.get() else { return };
-    if foreign.sa_flags & SA_RESETHAND != 0 {
+    let Some(foreign) = FOREIGN[INDEX].get() else { return };
+    if foreign.sa_flags & SA_RESETHAND != 0 && !is_chained {
         set_handler(SIG_DFL);
     }
     // First, because the handler may call `exit`, which waits for the outcome.
     IS_HELD.store(false, SeqCst);
+    IS_PASSING.store(true, SeqCst);
     // SAFETY: this is the call that the kernel would have made.
     unsafe {
         if foreign.sa_flags & SA_SIGINFO == 0 {
@@ -165,10 +203,12 @@ extern "C" fn before_foreign(signal: c_int, details: *mut siginfo_t, context: *m
             mem::transmute::<sighandler_t, InformedHandler>(foreign.sa_sigaction)(signal, details, context);
         }
     }
+    IS_PASSING.store(is_chained, SeqCst);
 }
 
-fn before_foreign_address() -> sighandler_t {
-    before_foreign as InformedHandler as sighandler_t
+/// `None` unless the handler is a stand-in.
+fn displaced_by(handler: sighandler_t) -> Option<&'static sigaction> {
+    FOREIGN[STAND_INS.iter().position(|&stand_in| stand_in as sighandler_t == handler)?].get()
 }
 
 fn await_signals() {
@@ -180,7 +220,7 @@ fn await_signals() {
             IS_DUE.store(true, SeqCst);
             send_again();
             // A handler that has taken the place of ours need not call it.
-            if action_of(SIGTERM).sa_sigaction != before_foreign_address() {
+            if displaced_by(action_of(SIGTERM).sa_sigaction).is_none() {
                 IS_HELD.store(false, SeqCst);
             }
         } else {
@@ -205,9 +245,16 @@ fn terminate() {
     send_again();
 }
 
+/// This thread takes the signal if the program has blocked it since it first came.
 fn send_again() {
-    // SAFETY: both calls take numbers, and are allowed in a signal handler.
-    unsafe { libc::kill(libc::getpid(), SIGTERM) };
+    // SAFETY: the calls touch only these two sets and this thread's mask, and are allowed in a signal handler.
+    unsafe {
+        let (mut only_sigterm, mut former) = (mem::zeroed(), mem::zeroed());
+        libc::sigaddset(&mut only_sigterm, SIGTERM);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, &only_sigterm, &mut former);
+        libc::kill(libc::getpid(), SIGTERM);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &former, ptr::null_mut());
+    }
 }
 
 fn set_handler(handler: sighandler_t) {

@@ -66,8 +66,11 @@ def test_file_systems_clients_and_readers_can_be_pickled(fs, home):
         file.seek(4)
         fs_again, client, file_again = pickle.loads(pickle.dumps((fs, fs.client, file)))
     assert fs_again.cat(f"{home}/f") == b"0123456789"
-    assert client is fs.client
+    assert client is pickle.loads(pickle.dumps(fs.client))
     assert file_again.read() == b"456789"
+    with fs.open(f"{home}/f") as file:
+        client.close()
+        assert file.read() == b"0123456789"
     with fs.open(f"{home}/f", "ab") as file, pytest.raises(TypeError):
         pickle.dumps(file)
 

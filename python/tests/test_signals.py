@@ -348,3 +348,24 @@ def test_a_broken_connection_does_not_kill_a_program_that_gives_sigpipe_its_defa
         lab.run("resume", "meta-0")
     assert process.wait(60) == 0
     assert (mounted[0] / "after").is_dir()
+
+
+def test_each_of_two_chained_native_handlers_runs_once(home: str, mounted: list[Path]) -> None:
+    program = """
+        import ctypes, time
+        Handler = ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p)
+        libc, calls, log = ctypes.CDLL(None), [], client.open(path, "wb")
+        libc.signal.restype = Handler
+        libc.signal(signal.SIGTERM, first := Handler(lambda *_: calls.append("first")))
+        log.write(b"one, ")
+        second = Handler(lambda number, *_: (calls.append("second"), displaced(number, None, None))[1])
+        displaced = libc.signal(signal.SIGTERM, second)
+        log.write(b"two")
+        signal.raise_signal(signal.SIGTERM)
+        while "first" not in calls:
+            time.sleep(1)
+        print(*calls)
+        signal.raise_signal(signal.SIGKILL)
+    """
+    assert interpreter(program, f"{home}/log").communicate(timeout=60)[0] == "second first\n"
+    assert (mounted[0] / "log").read_bytes() == b"one, two"

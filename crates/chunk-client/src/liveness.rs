@@ -176,7 +176,11 @@ impl Liveness {
         server.probing_since = Some(now);
         drop(servers);
         let liveness = self.clone();
-        if std::thread::Builder::new().name("probe".into()).spawn(move || liveness.probe(address)).is_err() {
+        if catena_wire::without_signals(|| {
+            std::thread::Builder::new().name("probe".into()).spawn(move || liveness.probe(address))
+        })
+        .is_err()
+        {
             self.servers.lock().entry(address).or_default().probing_since = None;
         }
     }

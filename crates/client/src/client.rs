@@ -462,6 +462,6 @@ impl Core {
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<()> {
-    let thread = std::thread::Builder::new().name(name.into()).spawn(work);
+    let thread = catena_wire::without_signals(|| std::thread::Builder::new().name(name.into()).spawn(work));
     thread.map(drop).map_err(|error| Error::io(format!("cannot start the {name} thread: {error}")))
 }

@@ -50,7 +50,7 @@ fn start_runtime(thread_name: &str) -> Runtime {
         .thread_name(thread_name)
         .on_thread_start(crate::priority::start_runtime_thread)
         .enable_all();
-    builder.build().expect("the process can start threads")
+    crate::without_signals(|| builder.build()).expect("the process can start threads")
 }
 
 /// The authenticated other end of a connection.

@@ -37,6 +37,7 @@ mod priority;
 mod protocol;
 pub mod room;
 mod shares;
+mod signal_mask;
 pub mod storage;
 #[cfg(test)]
 mod tests;
@@ -63,5 +64,6 @@ pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening, lane_byte
 pub use listener::{Listener, Server};
 pub use priority::{Bulk, Processor, prioritise_connections, raise_priority, reset_priority};
 pub use protocol::{OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
+pub use signal_mask::{leave_signals_to_the_program, without_signals};
 pub use thread_pool::{ThreadPool, spawn_at_default_priority};
 pub use unix_peer::unix_peer;

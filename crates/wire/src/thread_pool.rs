@@ -98,7 +98,9 @@ impl ThreadPool {
 
     fn add_thread(self: &Arc<Self>, state: &mut State) {
         let pool = self.clone();
-        match std::thread::Builder::new().name(self.name.into()).spawn(move || pool.work()) {
+        match crate::without_signals(|| {
+            std::thread::Builder::new().name(self.name.into()).spawn(move || pool.work())
+        }) {
             Ok(_) => state.threads += 1,
             Err(_) if self.borrow_reserved_thread() => state.threads += 1,
             Err(_) if state.will_retry => {}
@@ -125,7 +127,9 @@ impl ThreadPool {
                     RESERVED.lock().push(own.clone());
                 }
             };
-            if std::thread::Builder::new().name("reserved".into()).spawn(serve).is_ok() {
+            if crate::without_signals(|| std::thread::Builder::new().name("reserved".into()).spawn(serve))
+                .is_ok()
+            {
                 RESERVED.lock().push(sender);
             }
         }
@@ -165,10 +169,12 @@ pub fn spawn_at_default_priority(name: &str, work: impl FnOnce() + Send + 'stati
     let work = Arc::new(Mutex::new(Some(work)));
     let start = || {
         let work = work.clone();
-        std::thread::Builder::new().name(name.into()).spawn(move || {
-            crate::reset_priority();
-            let work = work.lock().take();
-            work.expect("only one thread starts")();
+        crate::without_signals(|| {
+            std::thread::Builder::new().name(name.into()).spawn(move || {
+                crate::reset_priority();
+                let work = work.lock().take();
+                work.expect("only one thread starts")();
+            })
         })
     };
     if let Err(error) = start() {

@@ -27,11 +27,13 @@ impl Repairs {
     pub fn request(&self, lanes: &LanePool, address: SocketAddr, read: Read) {
         let Ok(permit) = self.0.clone().try_acquire_owned() else { return };
         let lanes = lanes.clone();
-        let _ = std::thread::Builder::new().name("repair".into()).spawn(move || {
-            let _permit = permit;
-            if let Err(error) = ask(&lanes, address, read) {
-                tracing::debug!(%error, %address, "cannot ask a replica to check its copy");
-            }
+        let _ = catena_wire::without_signals(|| {
+            std::thread::Builder::new().name("repair".into()).spawn(move || {
+                let _permit = permit;
+                if let Err(error) = ask(&lanes, address, read) {
+                    tracing::debug!(%error, %address, "cannot ask a replica to check its copy");
+                }
+            })
         });
     }
 }

@@ -138,7 +138,8 @@ impl Round<'_> {
         self.another_chain().is_some_and(|chain| {
             tracing::debug!(chunk = %self.new.chunk, %chain, "hedging a write that lags");
             let thread = std::thread::Builder::new().name("hedge".into());
-            thread.spawn_scoped(scope, move || self.run(scope, chain, rank)).is_ok()
+            catena_wire::without_signals(|| thread.spawn_scoped(scope, move || self.run(scope, chain, rank)))
+                .is_ok()
         })
     }
 

@@ -253,9 +253,10 @@ pub fn in_parallel<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync)
         let work = &work;
         let start = |item| {
             let interrupt = interrupt::current();
-            std::thread::Builder::new()
-                .spawn_scoped(scope, move || interrupt.guard(|| work(item)))
-                .map_err(|_| item)
+            catena_wire::without_signals(|| {
+                std::thread::Builder::new().spawn_scoped(scope, move || interrupt.guard(|| work(item)))
+            })
+            .map_err(|_| item)
         };
         let threads: Vec<_> = others.iter().map(start).collect();
         let last = work(last);

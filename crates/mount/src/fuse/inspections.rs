@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use super::abi::InHeader;
 use super::caller;
 use super::deadline::with_extensible_deadline;
+use super::thread_state::is_shortage;
 
 const PER_USER: Limits = Limits { unfinished: 512, prolonged: 256, overdue: 8 };
 /// However many users there are, about half of the mount's threads stay free, and no more than a third of the kernel's
@@ -38,7 +39,7 @@ thread_local! {
 /// Opens one of a thread's files. A failure that says nothing about that thread voids the inspection in progress.
 pub fn open_proc(thread: u32, file: &str) -> std::io::Result<File> {
     File::open(format!("/proc/{thread}/{file}")).inspect_err(|error| {
-        if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) {
+        if is_shortage(error) {
             IS_BLIND.set(true);
         }
     })

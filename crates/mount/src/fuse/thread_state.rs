@@ -3,6 +3,13 @@
 use std::path::Path;
 use std::time::Duration;
 
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(10);
+
+/// Whether a file of `/proc` could not be read for a reason that says nothing about its thread.
+pub fn is_shortage(error: &std::io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+}
+
 /// What a thread is doing at this moment.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ThreadState {
@@ -15,8 +22,14 @@ pub enum ThreadState {
 }
 
 impl ThreadState {
+    /// Waits while the mount lacks descriptors or memory. Callers conclude from a thread's sleep that it has no request on its way.
     pub fn of(directory: &Path) -> Self {
-        let status = std::fs::read(directory.join("status")).unwrap_or_default();
+        let status = loop {
+            match std::fs::read(directory.join("status")) {
+                Err(error) if is_shortage(&error) => std::thread::sleep(SHORTAGE_PAUSE),
+                status => break status.unwrap_or_default(),
+            }
+        };
         match status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"State:\t")?.first()) {
             Some(b'R') => Self::Runnable,
             Some(b'D') => Self::Blocked,

@@ -36,7 +36,7 @@ pub(super) fn follow(path: PathBuf, mut seen: Vec<u8>, keys: Weak<RwLock<Arc<Key
             warner.remind(expiry);
         }
     };
-    std::thread::Builder::new().name("credentials".into()).spawn(run).map(drop)
+    crate::without_signals(|| std::thread::Builder::new().name("credentials".into()).spawn(run)).map(drop)
 }
 
 pub(super) fn replace_keys(
