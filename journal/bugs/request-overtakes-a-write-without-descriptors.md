@@ -1,6 +1,6 @@
 # On a mount with no free descriptor, a large asynchronous write destroys another host's synced bytes
 
-**Status:** open. **Kind:** lost data. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** The serving process's `RLIMIT_NOFILE` was lowered to the descriptors that it had, for 30 ms to 1 s.
 
@@ -16,7 +16,8 @@ Neither showed without the limit. Release 0.2.0 has both.
 `ThreadState::of` (`mount/src/fuse/thread_state.rs`) says `Asleep` whenever it cannot read the thread's `status`, also after `EMFILE`.
 So the unlock does not wait for the write. Likewise the last part of the append is written alone at its offset, which raises the size, and the first part then passes for an overwrite.
 
-**Fix.** None yet. A state that cannot be read should not count as sleep. The other users of `ThreadState::of`, and `processes::is_exiting`, draw the same conclusion from a failed read.
+**Fix.** One function reads a thread's status, and waits while the mount lacks descriptors or memory. `ThreadState::of` and `processes::is_exiting` both use it.
 
-**Test.** `test_a_long_append_replaces_nothing_while_its_mount_has_no_free_descriptor` and `test_no_write_lands_after_its_unlock_while_its_mount_has_no_free_descriptor` in `testing/regressions/test_short_of_resources.py`
-are expected to fail. Both are races, and may pass.
+**Cost.** A call that depends on another thread's state waits until a descriptor is free.
+
+**Test.** `test_a_long_append_replaces_nothing_while_its_mount_has_no_free_descriptor` and `test_no_write_lands_after_its_unlock_while_its_mount_has_no_free_descriptor` in `testing/regressions/test_short_of_resources.py`.

@@ -1,6 +1,6 @@
 # Python: some native handlers of SIGTERM run before the writes are saved
 
-**Status:** open. **Kind:** lost data. **Area:** other.
+**Status:** fixed. **Kind:** lost data. **Area:** other.
 
 **How it showed.** A job called `faulthandler.register(signal.SIGTERM, chain=True)`, wrote a file and got SIGTERM. The file was empty, and the package printed no warning. The same happened when a native handler that calls `_exit` had replaced an earlier native handler. Release 0.2.0 has the same fault.
 
@@ -8,6 +8,9 @@
 
 **Cause.** In `python/src/sigterm.rs`, `is_pythons` takes the first handler that it finds in the interpreter's library for the one that runs Python code. That of `faulthandler` is in the same library. And `claim` intercepts only the first native handler that it has seen.
 
-**Fix.** None yet. `set_python_handler` could record the address of Python's handler.
+**Fix.** A handler counts as Python's only if the program has installed one in Python. Each native handler gets a stand-in of its own, which passes the signal straight on when a later handler calls it, so chained handlers make no loop.
+A process can have eight different native handlers. One that is installed after the process's last write still runs first, unless it calls the handler that it displaced.
 
-**Test.** `test_writes_are_saved_before_any_native_handler_of_sigterm` in `testing/regressions/test_python_environments.py` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_writes_are_saved_before_any_native_handler_of_sigterm` in `testing/regressions/test_python_environments.py`.

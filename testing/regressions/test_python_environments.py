@@ -14,7 +14,6 @@ def output_of(lab: Lab, program: str, *arguments: object, seconds: int = 90) -> 
     return job.output().strip() if job.has_ended(seconds) else None
 
 
-@known_issue("proxy-starts-slowly-without-close-range")
 def test_the_proxy_starts_promptly_without_close_range(lab: Lab) -> None:
     # The filter gives ENOSYS for system call 436, so Python does what a build for an old C library does.
     program = """
@@ -34,7 +33,6 @@ def test_the_proxy_starts_promptly_without_close_range(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize(("limit", "value"), [("RLIMIT_FSIZE", 10 * MIB), ("RLIMIT_NOFILE", 64)])
-@known_issue("proxy-keeps-its-starters-resource-limits")
 def test_a_jobs_resource_limits_do_not_apply_to_another_jobs_reads(lab: Lab, limit: str, value: int) -> None:
     starter = """
         import catena, resource, signal, sys
@@ -63,7 +61,6 @@ HANDLERS = {
 
 
 @pytest.mark.parametrize("handler", HANDLERS)
-@known_issue("some-native-sigterm-handlers-lose-writes")
 def test_writes_are_saved_before_any_native_handler_of_sigterm(lab: Lab, handler: str) -> None:
     before_connecting, after_connecting = HANDLERS[handler]
     program = f"""
@@ -83,7 +80,6 @@ def test_writes_are_saved_before_any_native_handler_of_sigterm(lab: Lab, handler
     expect(found == b"line", f"the log has {found}")
 
 
-@known_issue("packages-threads-take-blocked-signals")
 def test_a_blocked_signal_waits_until_a_checkpoint_is_whole(lab: Lab) -> None:
     program = """
         import catena, os, signal, time
@@ -103,7 +99,6 @@ def test_a_blocked_signal_waits_until_a_checkpoint_is_whole(lab: Lab) -> None:
     expect(found == b"head tail", f"the checkpoint has {found}")
 
 
-@known_issue("ctrl-c-hides-a-loss-below-a-renamed-directory", sometimes=True)
 def test_ctrl_c_does_not_hide_a_loss_below_a_renamed_directory(lab: Lab) -> None:
     writer = """
         import catena, signal

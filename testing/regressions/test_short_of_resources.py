@@ -65,7 +65,6 @@ def open_before_another_host_appends(lab: Lab, name: str) -> int:
 
 
 # The short last part must be received while the kernel is still copying the first, which is a race.
-@known_issue("request-overtakes-a-write-without-descriptors", sometimes=True)
 def test_a_long_append_replaces_nothing_while_its_mount_has_no_free_descriptor(lab: Lab) -> None:
     def append(file: int) -> int:
         return AsyncIo.write(file, b"x" * (16 * MIB + 1), 0, os.RWF_APPEND).wait()
@@ -82,7 +81,6 @@ def test_a_long_append_replaces_nothing_while_its_mount_has_no_free_descriptor(l
 
 
 # The unlock must be received while the kernel is still copying the write, which is a race.
-@known_issue("request-overtakes-a-write-without-descriptors", sometimes=True)
 def test_no_write_lands_after_its_unlock_while_its_mount_has_no_free_descriptor(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")

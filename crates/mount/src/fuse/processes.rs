@@ -46,7 +46,7 @@ pub fn page_faults(thread: u32) -> Option<u64> {
 }
 
 fn status_field(thread: u32, name: &str) -> Option<String> {
-    let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
+    let status = super::thread_state::read_status(format!("/proc/{thread}").as_ref())?;
     String::from_utf8_lossy(&status).lines().find_map(|line| Some(line.strip_prefix(name)?.trim().into()))
 }
 

@@ -10,6 +10,17 @@ pub fn is_shortage(error: &std::io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
 }
 
+/// `None` if the thread has gone or is hidden. It waits out a shortage, because callers conclude from a thread's sleep or end that it
+/// has no request on its way.
+pub fn read_status(directory: &Path) -> Option<Vec<u8>> {
+    loop {
+        match std::fs::read(directory.join("status")) {
+            Err(error) if is_shortage(&error) => std::thread::sleep(SHORTAGE_PAUSE),
+            status => return status.ok(),
+        }
+    }
+}
+
 /// What a thread is doing at this moment.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ThreadState {
@@ -22,14 +33,8 @@ pub enum ThreadState {
 }
 
 impl ThreadState {
-    /// Waits while the mount lacks descriptors or memory. Callers conclude from a thread's sleep that it has no request on its way.
     pub fn of(directory: &Path) -> Self {
-        let status = loop {
-            match std::fs::read(directory.join("status")) {
-                Err(error) if is_shortage(&error) => std::thread::sleep(SHORTAGE_PAUSE),
-                status => break status.unwrap_or_default(),
-            }
-        };
+        let status = read_status(directory).unwrap_or_default();
         match status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"State:\t")?.first()) {
             Some(b'R') => Self::Runnable,
             Some(b'D') => Self::Blocked,
