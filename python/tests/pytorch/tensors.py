@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+from unittest import mock
 
 import torch
 import torch.distributed.checkpoint as checkpoint
@@ -33,6 +34,8 @@ def _rank(rank, action, places, rendezvous):
     mesh = torch.distributed.init_device_mesh("cpu", (len(places),))
     whole = weights(seed=1 if action == "load" else 0)
     state = {name: distribute_tensor(tensor, mesh, [Shard(0)]) for name, tensor in whole.items()}
+    # PyTorch would sync every file system of the host for each file that has no descriptor.
+    mock.patch("os.sync").start()
     outcome = getattr(checkpoint, action)(state, checkpoint_id=places[rank])
     if action == "async_save":
         outcome.result()

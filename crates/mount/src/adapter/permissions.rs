@@ -4,6 +4,7 @@
 //! answered only once the kernel is known to have what the reply says. After another host's change, that takes a
 //! *correction*: a [settle](crate::fuse::settle) that carries the new attributes.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,8 +19,10 @@ use crate::fuse::settle::Means;
 use crate::fuse::{Request, caller};
 use crate::kernel::access::{Access, KernelAccess};
 
-/// After this long without a correction, the request fails. A truncate that waits for a dead host's lease ends sooner.
+/// After this long without a correction, not counting waits for meta, the request fails. A truncate that waits for a dead host's lease ends sooner.
 const MAX_CORRECTION_TIME: Duration = Duration::from_secs(30);
+/// How often a request that waits for another thread asks meta too, and so waits for as long as that is down.
+const META_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ATTEMPT_TIME: Duration = Duration::from_millis(20);
 const ATTEMPT_INTERVAL: Duration = Duration::from_micros(500);
 
@@ -48,13 +51,23 @@ impl Adapter {
             self.nodes.access(node, |kernel| kernel.note_reply(wanted));
             return Ok(());
         }
-        while began.elapsed() < MAX_CORRECTION_TIME {
+        let (deadline, fetched_at) = (Cell::new(began + MAX_CORRECTION_TIME), Cell::new(began));
+        let fetch = || {
+            let (asked_at, found) = (Instant::now(), self.client.getattr(self.nodes.inode(node)));
+            fetched_at.set(Instant::now());
+            deadline.set(deadline.get() + asked_at.elapsed());
+            found.errno()
+        };
+        while Instant::now() < deadline.get() {
+            if fetched_at.get().elapsed() > META_CHECK_INTERVAL {
+                fetch()?;
+            }
             self.check_forced_reply(node, header, began.elapsed() > ATTEMPT_TIME);
             if !is_in_doubt() {
                 return Ok(());
             }
             if self.nodes.access(node, KernelAccess::begin_correction) == Some(true) {
-                let applied = self.correct_access(node);
+                let applied = self.correct_access(node, fetch);
                 self.nodes.access(node, |kernel| kernel.end_correction(applied.ok().flatten()));
                 if applied?.is_some() {
                     return Ok(());
@@ -124,8 +137,7 @@ impl Adapter {
 
     /// Returns what the kernel now has, if that is current. The caller of the request may hold the inode lock, so the first
     /// attempt does without it. That fails beside writes, and a late forced reply could undo it.
-    fn correct_access(&self, node: u64) -> Result<Option<Access>> {
-        let fetch = || self.client.getattr(self.nodes.inode(node)).errno();
+    fn correct_access(&self, node: u64, fetch: impl Fn() -> Result<Attributes>) -> Result<Option<Access>> {
         if self.nodes.access(node, |kernel| kernel.forcing_thread()) == Some(None) {
             let settle = self.sizes.settles.begin(node, Means::Stat)?;
             if settle.await_request(MAX_CORRECTION_TIME)? {
