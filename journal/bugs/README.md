@@ -7,12 +7,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [Python: Ctrl-C can hide the loss that a directory's rename reports](ctrl-c-hides-a-loss-below-a-renamed-directory.md) | lost data |
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
-| [Python: blocking a signal does not protect a save](packages-threads-take-blocked-signals.md) | lost data |
-| [On a mount with no free descriptor, a large asynchronous write destroys another host's synced bytes](request-overtakes-a-write-without-descriptors.md) | lost data |
-| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [An unlock succeeds although a crash has lost the stores to a file that was already unmapped](unlock-misses-stores-lost-in-a-crash.md) | lost data |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
@@ -26,8 +22,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
-| [With conda's Python, the read proxy takes minutes to start](proxy-starts-slowly-without-close-range.md) | hang |
-| [A punch on a host that reaches no storage server blocks other hosts](punch-without-storage-blocks-other-hosts.md) | hang |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
@@ -36,7 +30,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
-| [One job's resource limits make other jobs' reads fail](proxy-keeps-its-starters-resource-limits.md) | broken promise |
 | [Python: an exit amid writing threads can leave a false report of dropped writes](python-exit-leaves-a-false-report-of-loss.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
@@ -146,6 +139,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A copy into part of a page discarded the stores to the rest of it](copy-discards-stores.md) | lost data |
 | [After a crash, the later parts of an asynchronous write were served alone](crash-let-later-parts-overwrite-records.md) | lost data |
 | [Ctrl-C dropped written text, and `close` succeeded](ctrl-c-dropped-written-text.md) | lost data |
+| [Python: Ctrl-C can hide the loss that a directory's rename reports](ctrl-c-hides-a-loss-below-a-renamed-directory.md) | lost data |
 | [Two drives that lost a write outvote a third whose index is damaged](damaged-drive-is-outvoted.md) | lost data |
 | [A damaged list of lost chunks counted as empty](damaged-list-of-lost-chunks-counted-as-empty.md) | lost data |
 | [A database that was open when the upgrade was finalised can lose commits](database-open-at-finalising-loses-commits.md) | lost data |
@@ -219,6 +213,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Other hosts were not told of dropped writes if a grant overtook the owner's release](overtaken-release-hid-dropped-writes.md) | lost data |
 | [A host's own write called off a raise of the remembered size](own-write-called-off-a-raise.md) | lost data |
 | [The Python package could publish part of a file](package-has-gaps-around-signals-and-transactions.md) | lost data |
+| [Python: blocking a signal does not protect a save](packages-threads-take-blocked-signals.md) | lost data |
 | [In a PID namespace, no sync reported the bytes that a mapping had lost](pid-namespace-hid-bytes-lost-from-a-mapping.md) | lost data |
 | [Stores that an unlock had published vanished with no error](published-stores-vanish.md) | lost data |
 | [Python: an append left a zip archive unreadable](python-append-spoiled-a-zip-archive.md) | lost data |
@@ -238,6 +233,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A rename published a file without the stores to its mapping](rename-skips-mapped-stores.md) | lost data |
 | [A repair overlooked a former member's last acknowledged write](repair-overlooked-a-staged-version.md) | lost data |
 | [A holder that asked for its `flock` lock again did not learn that it had lost it](repeated-flock-hid-a-lost-lock.md) | lost data |
+| [On a mount with no free descriptor, a large asynchronous write destroys another host's synced bytes](request-overtakes-a-write-without-descriptors.md) | lost data |
 | [A restore destroyed bytes that had survived](restore-destroyed-bytes-that-survived.md) | lost data |
 | [After a restore, a file that was replaced by rename has lost both its versions](restore-loses-a-file-replaced-by-rename.md) | lost data |
 | [A restore replaced a running volume if the manager restarted](restore-replaced-a-running-volume.md) | lost data |
@@ -254,6 +250,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
 | [An append during a mount's upgrade replaced another host's record](size-raised-after-the-handover.md) | lost data |
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
+| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
 | [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [A meta standby that outlived a power cut served an old copy of etcd](standby-served-an-old-copy-of-etcd.md) | lost data |
@@ -494,6 +491,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A panic could hang the mount for good](panic-hangs-the-mount.md) | hang or crash |
 | [A copy of part of an idle file gave `EINTR` for ever](partial-copy-was-refused-for-ever.md) | hang or crash |
 | [After its writer had paused, a slice of a followed file waited for the drives](paused-slice-waited-for-the-drives.md) | hang |
+| [With conda's Python, the read proxy takes minutes to start](proxy-starts-slowly-without-close-range.md) | hang |
 | [A punch hung on a host that had lost the storage servers](punch-hung-without-storage-servers.md) | hang |
 | [A punch, a store and another host's read hung a file](punch-waited-for-a-write-back-behind-a-recall.md) | hang or crash |
 | [A punch with another file's handle made the mount panic](punch-with-another-files-handle-panicked.md) | hang or crash |
@@ -556,6 +554,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A host's checkpoint crowded appends out of a slow network](checkpoint-crowds-out-appends.md) | broken promise |
 | [Checks excused wrong answers, or skipped themselves](checks-excused-wrong-answers.md) | broken promise |
 | [CI never ran the Python package's tests or the confined mounts'](ci-skipped-python-and-confined-mounts.md) | broken promise |
+| [Closing an unpickled client broke the process's fsspec files](closing-an-unpickled-client-breaks-open-files.md) | broken promise |
 | [One corrupt copy gives `EIO` while the other two servers restart](corrupt-copy-gives-eio-while-good-ones-restart.md) | broken promise |
 | [A crash during `open` leaves the file busy](crash-during-open-leaves-a-handle.md) | broken promise |
 | [A mount that crashes while the managers are down loses its locks](crash-without-managers-loses-locks.md) | broken promise |
@@ -596,6 +595,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |
 | [The last drop of mapped pages made an upgrade stop all calls for a second](last-drop-stalls-an-upgrade.md) | broken promise |
 | [Another host's `ls -l` made a cut-off host's LMDB readers fail](listing-failed-a-cut-off-hosts-lmdb.md) | broken promise |
+| [An outage of meta for over 30 s made `stat` and reads give `ESTALE`](long-outage-gives-estale.md) | broken promise |
 | [The loss of one of three racks stalls calls for 5 s, not 3](loss-of-one-rack-stalls-five-seconds.md) | broken promise |
 | [A lost block failed the writes around it](lost-block-failed-the-writes-around-it.md) | broken promise |
 | [A lost block in a file's last chunk blocked the whole file](lost-last-block-blocked-the-whole-file.md) | broken promise |
@@ -618,6 +618,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
 | [The Python package refused some contiguous buffers, and the move of a link](package-refused-some-buffers-and-a-move.md) | broken promise |
 | [A job got another job's `wait_seconds` through the proxy](proxy-gave-a-job-anothers-limit.md) | broken promise |
+| [One job's resource limits make other jobs' reads fail](proxy-keeps-its-starters-resource-limits.md) | broken promise |
 | [One moment without descriptors broke large reads through the proxy](proxy-reads-failed-for-good.md) | broken promise |
 | [The read proxy could not be used from another PID namespace](proxy-refused-another-pid-namespace.md) | broken promise |
 | [Punching whole chunks needs room, if the file was ever in a snapshot](punch-of-frozen-chunks-needs-room.md) | broken promise |

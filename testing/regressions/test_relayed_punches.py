@@ -1,9 +1,8 @@
 """A punch on a host that reaches meta, but no storage server."""
 
-from harness import PAGE, Lab, expect, in_thread, known_issue, read_file, write_file
+from harness import PAGE, Lab, expect, in_thread, read_file, write_file
 
 
-@known_issue("punch-without-storage-blocks-other-hosts")
 def test_a_punch_on_a_host_without_storage_does_not_block_other_hosts(lab: Lab) -> None:
     lab.up()
     there, here = lab.paths("file")
