@@ -20,6 +20,6 @@ A review of the fix found two more mistakes. The mount did not repeat the check 
 for a call through an `O_PATH` descriptor. A thread now does that when the volume returns.
 
 **Cost.** While a volume is down, each lookup of its graft can hold the parent's lock for 0.3 s, or for 50 ms once the host's lease has ended. `statx` with `AT_STATX_DONT_SYNC` can show the provisional attributes.
-Until the volume returns, its root's owner gets `EPERM` for those three calls on an `O_PATH` descriptor that was opened during the outage, if another user was the first caller.
+Until the volume returns, its root's owner [can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md).
 
 **Test.** `test_a_lookup_in_a_volume_that_is_down_does_not_hold_up_the_directory_above_it` in `testing/regressions/test_grafts.py`, and the four tests after it.

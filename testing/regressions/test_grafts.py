@@ -186,6 +186,15 @@ def test_the_kernel_gets_a_grafts_true_owner_when_its_volume_returns(lab: Lab) -
     expect(eventually(lambda: in_process(chown, user=OWNER).result() == 0), "the owner is refused")
 
 
+@known_issue("provisional-owner-refuses-a-path-descriptor")
+def test_a_grafts_owner_is_not_refused_while_its_volume_is_down(lab: Lab) -> None:
+    give_away_and_stop_volume(lab)
+    opening = in_thread(os.open, lab.path(0, "volume-1"), os.O_PATH)
+    if opening.has_ended(30):
+        call = in_process(libc.fchownat, opening.result(), b"", OWNER, OWNER, AT_EMPTY_PATH, user=OWNER)
+        expect(not call.has_ended(30), "the call does not wait for the volume")
+
+
 @known_issue("down-volume-blocks-unlocks")
 def test_stores_in_a_volume_that_is_down_do_not_hold_up_an_unlock_in_another(lab: Lab) -> None:
     lab.up("--volumes=2")
