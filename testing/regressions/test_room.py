@@ -231,6 +231,21 @@ def test_the_space_of_a_deleted_file_comes_back_although_its_writer_has_died(lab
     expect(is_back, "the volume is empty, and its quota is used up")
 
 
+def test_a_cut_off_hosts_large_open_file_outlasts_its_name_while_no_call_lacks_room(lab: Lab) -> None:
+    up(lab)
+    expect_room(file := create(lab.path(0, "large")), 600)
+    os.close(file)
+    reader = os.open(lab.path(1, "large"), os.O_RDONLY)
+    lab.path(0, "large").chmod(0o600)  # The removal then has no lease to wait for.
+    lab.do("cut", "mount-1")
+    lab.path(0, "large").unlink()
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's session expires")
+    time.sleep(4)  # Meta would have deleted the file by now.
+    lab.do("heal", "mount-1")
+    found = attempt(os.pread, reader, 1, 9 * MIB, seconds=60)
+    expect(found == b"x", f"a read gives {found!r}")
+
+
 def test_whole_chunks_that_were_once_in_a_snapshot_can_be_punched_without_room_for_copies(lab: Lab) -> None:
     up(lab, mounts=1)
     (tree := lab.path(0, "tree")).mkdir()

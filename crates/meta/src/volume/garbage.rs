@@ -51,6 +51,8 @@ pub struct Cleanup {
     inherited: BTreeSet<InodeId>,
     /// The files that were unlinked while an expired session held them, which could not be asked whether it has them open.
     pub kept_for_expired: BTreeSet<InodeId>,
+    /// Those that were unlinked during a session's silence, before it expired. Only a call that lacks room frees them.
+    unheard_orphans: BTreeSet<InodeId>,
     /// When the holders of unlinked inodes were last reminded to release them.
     reminded: Moment,
     /// Files whose writers may have left chunks that no layout refers to.
@@ -73,6 +75,7 @@ impl Cleanup {
             unused,
             inherited: tree.orphans.clone(),
             kept_for_expired: BTreeSet::new(),
+            unheard_orphans: BTreeSet::new(),
             reminded: now,
             needs_sweep: BTreeSet::new(),
             max_listed: u64::MAX,
@@ -292,7 +295,7 @@ impl Volume {
     }
 
     /// For a session that is about to expire. It has not said whether it has open the files that were unlinked during its
-    /// silence, so they are kept on the same terms as those that are unlinked later.
+    /// silence.
     pub(super) fn keep_unheard_orphans(&mut self, client: ClientId) {
         let Some(session) = self.sessions.get(&client) else { return };
         for (_, notice) in &session.notices {
@@ -302,7 +305,7 @@ impl Volume {
                 && session.held.contains(&recall.inode)
                 && self.tree.orphans.contains(&recall.inode)
             {
-                self.cleanup.kept_for_expired.insert(recall.inode);
+                self.cleanup.unheard_orphans.insert(recall.inode);
             }
         }
     }
@@ -310,6 +313,11 @@ impl Volume {
     /// For a call that lacks room. Most of a dead host's holds are on files that it had closed, and those must not keep live hosts from
     /// writing for an hour. If the host does return with such a file open, it gets `EIO`.
     pub(super) fn free_files_kept_for_expired_sessions(&mut self) {
+        self.cleanup.kept_for_expired.append(&mut self.cleanup.unheard_orphans);
+        self.evict_from_kept_files();
+    }
+
+    fn evict_from_kept_files(&mut self) {
         for inode in std::mem::take(&mut self.cleanup.kept_for_expired) {
             for client in Vec::from_iter(self.leases.holders(inode).filter(|&it| self.tree.is_expired(it))) {
                 self.evict(inode, client);
@@ -322,7 +330,7 @@ impl Volume {
     pub(super) fn limit_files_kept_for_expired_sessions(&mut self, free_bytes: u64) {
         let kept = self.cleanup.kept_for_expired.iter().flat_map(|&inode| self.tree.file(inode));
         if kept.map(|file| file.allocated_bytes()).fold(0, u64::saturating_add) > free_bytes {
-            self.free_files_kept_for_expired_sessions();
+            self.evict_from_kept_files();
         }
     }
 
@@ -388,6 +396,7 @@ impl Volume {
     fn remove_inode(&mut self, inode: InodeId) {
         self.cleanup.inherited.remove(&inode);
         self.cleanup.kept_for_expired.remove(&inode);
+        self.cleanup.unheard_orphans.remove(&inode);
         self.discard(inode, self.tree.inodes[&inode].layout.clone());
         for name in self.tree.xattrs_of(inode).map(|(name, _)| name.clone()).collect::<Vec<_>>() {
             self.change(Change::Xattr { inode, name, value: None });
