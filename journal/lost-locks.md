@@ -24,8 +24,8 @@ On a host with one such process, that dropped everybody's stores. Such a process
 That rule failed a whole database for one sleeping process. A holder that has taken no page fault since the file's pages were dropped has stored nothing, so the file is spared until one does.
 Two finer tests were rejected. The holder's page tables prove nothing, since the kernel clears them before a drop's write-back. And the mount sees no fault on a page that a neighbour has already read.
 
-If the lock is in another volume, its session can run out while the data's goes on. The holder's stores then wait. Waiting for ever would hold up the next holder for the whole partition, and dropping them at once would lose stores in a mere outage of that volume.
-So they are dropped only if another host wants the file.
+If the lock is in another volume, its session can run out while the data's goes on. The holder's stores then wait. So do other hosts that want the file, however long that takes.
+Dropping the stores for such a host was tried first. A mere reader then destroyed a healthy holder's stores during an outage of the lock's volume, which the holder cannot tell from a partition.
 
 ## Stores
 

@@ -14,5 +14,6 @@ A host that drops stores to a mapping tells meta at once, at format level 6, and
 **Cost.** While any file of the volume has a loss or another host's unsynced writes, meta walks the renamed tree, and answers nobody else meanwhile. If such a writer is below, the rename waits until it is heard: 0.4 s, or 2 s if it is dead. A meta leader of 0.2.0 reports nothing.
 
 **Still open.** The kernel reports no store, so meta cannot know of those of a host that is dead or still cut off. A new meta leader also forgets the dropped stores that it was told of.
+After a remount, meta is not told of the sync that reports them, so each directory above the file gives one needless `EIO`.
 
 **Test.** `test_a_directorys_rename_reports_a_dead_hosts_stores`, which is expected to fail, `test_a_directorys_rename_reports_another_hosts_dropped_stores` and `test_a_directorys_rename_reports_a_loss_below_it_once` in `testing/regressions/test_silent_hosts.py`.

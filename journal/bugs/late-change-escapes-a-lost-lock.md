@@ -8,9 +8,9 @@
 
 **Cause.** Each volume has its own session, and the mount can wait only for the requests that it has received.
 
-**Fix.** A holder's stores wait while its lock's session has run out. They are dropped if the lock turns out to be lost, or if another host wants the file first.
+**Fix.** A holder's stores wait while its lock's session has run out. They are dropped if the lock turns out to be lost.
 
-**Cost.** During an outage of the lock's volume, a holder's `msync` in another volume waits. It gives `EIO` if another host uses that file meanwhile.
+**Cost.** During an outage of the lock's volume, a holder's `msync` in another volume waits. So do other hosts' calls on a file to which it has unsent stores, until the holder reaches that volume again.
 
 **Still open.** A killed process's write can land over its successor's if it went through an io_uring's registered file, and the process had no descriptor on the mount. Its exit then sends no request that could wait. By reading, two more cases remain:
 

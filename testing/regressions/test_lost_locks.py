@@ -6,6 +6,7 @@ import mmap
 import os
 import sqlite3
 import struct
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from multiprocessing import Event
@@ -235,6 +236,21 @@ def test_a_holders_stores_wait_while_its_lock_in_another_volume_is_in_doubt(
     synced, found = sync.outcome(), read_file(there)
     is_right = is_eio(synced) and found == b"next" if is_lock_taken else (synced, found) == (None, b"late")
     expect(is_right, f"msync gives {synced}, and a read {found!r}")
+
+
+def test_a_reader_costs_a_holder_no_store_while_the_locks_volume_is_down(lab: Lab) -> None:
+    lab.up("--volumes=2")
+    here, there = lab.paths("data")
+    write_file(here, b"old")
+    fcntl.flock(opened(lab.path(0, "volume-1/lock")), fcntl.LOCK_EX)
+    (mapping := Mapping(opened(here), 3)).store(0, b"new")
+    lab.kill("meta-1")
+    time.sleep(11)  # The host's lease on that volume runs out.
+    read = in_thread(read_file, there)
+    read.has_ended(4)
+    lab.do("start", "meta-1")
+    outcomes = [read.outcome(60), attempt(mapping.sync)]
+    expect(outcomes == [b"new", None], f"the read and msync give {outcomes}")
 
 
 def test_a_neighbours_new_lock_admits_no_other_processs_truncate(lab: Lab) -> None:

@@ -309,7 +309,7 @@ impl Core {
     }
 
     /// Call before stores are applied. Waits while they may be those of a process whose exclusive lock on another volume is in doubt.
-    /// Fails if another host wants the file meanwhile, since that may be the lock's next holder.
+    /// Fails if that lock turns out to be lost.
     pub fn await_locks_in_doubt(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
         let is_in_doubt = |session: &Session| session.volume != inode.session.volume && !session.is_valid();
         if !self.has_used_locks.load(SeqCst) || !self.sessions.all().iter().any(|it| is_in_doubt(it)) {
@@ -331,9 +331,7 @@ impl Core {
         for lock in self.handles.all() {
             let session = &lock.inode.session;
             if is_in_doubt(session) && Guard::unlocked(state, || may_guard(&lock)) {
-                inode.wait_while(state, |state| {
-                    is_in_doubt(session) && session.check_alive().is_ok() && !state.pages.are_leaving()
-                })?;
+                inode.wait_while(state, |_| is_in_doubt(session) && session.check_alive().is_ok())?;
                 if is_in_doubt(session) || self.lost_locks.contains(lock.handle) {
                     return Err(Error::io("these stores may have been made under a lock that is lost"));
                 }
