@@ -55,6 +55,7 @@ that earlier entries use. These recur everywhere:
 | [Destroying copies](destroying-copies.md) | When a copy may be discarded, overwritten or reformatted |
 | [Data in doubt](data-in-doubt.md) | Giving an error for the bytes that a trusted copy or a restore may have wrong, and only for those |
 | [Verdicts and chain versions](verdicts-and-chain-versions.md) | Why a read that races the end of a doubt gives no old bytes |
+| [Prevailing joiners](prevailing-joiners.md) | A returning copy refuses the writes that it has fenced |
 | [Syncs in doubt](syncs-in-doubt.md) | Failing the sync of a file whose chain has lost its writes |
 
 ## Leaders and failover
@@ -143,6 +144,7 @@ that earlier entries use. These recur everywhere:
 | [Large writes](large-writes.md) | Halving a checkpoint's CPU cost, and a stalled disk that looked like a partition |
 | [A checkpoint's cost](checkpoint-cost.md) | Further CPU savings, and failed attempts to speed up 64 KiB writes |
 | [Dropped writes](dropped-writes.md) | Making sure that the next sync reports lost buffered writes |
+| [Padded chunks](padded-chunks.md) | Keeping a preallocated chunk's room after a small write |
 | [Withheld room](withheld-room.md) | Keeping a failed leader's promises without storing them |
 
 ## Files that many hosts write

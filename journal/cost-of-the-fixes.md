@@ -76,3 +76,15 @@ The likely cause of the gain is that a server no longer hashes a cold read. The 
 | p99.9, ms | 271, 281, 321 | 266, 342, 287 |
 | Checkpoint, GiB/s | 1.86, 2.01, 1.71 | 1.94, 2.24, 2.15 |
 | Servers' CPU-s for each GiB | 0.98, 0.95, 1.16 | 0.79, 0.76, 0.80 |
+
+## After release 0.2.0
+
+Medians of three runs in turn, on a quiet machine of 32 cores. Each of the newer figures lies within the range of the older commit's runs.
+
+| | 8e22b121 | 2ecf8b25 |
+|---|---|---|
+| `from-drives train`, GiB/s | 5.77 | 5.80 |
+| Its checkpoint, GiB/s | 1.87 | 1.94 |
+| `catena bench append --seconds 4` on three mounts, appends/s | 880 | 853 |
+| `catena bench metadata`, creates/s | 1,294 | 1,304 |
+| The same, stats/s | 20,529 | 19,711 |

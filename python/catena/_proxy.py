@@ -29,10 +29,11 @@ if TYPE_CHECKING:
 # It forks first, so that the proxy is nobody's child, and keeps none of its starter's pipes open.
 # Some builds of Python close a range number by number. The listing includes its own, closed descriptor.
 _PROGRAM = """
-import json, os, resource, sys, types
+import json, os, resource, signal, sys, types
 if os.fork():
     os._exit(0)
 os.setsid()
+signal.pthread_sigmask(signal.SIG_SETMASK, [])
 for descriptor in map(int, os.listdir("/proc/self/fd")):
     os.closerange(max(3, descriptor), descriptor + 1)
 for limit in map(int, sys.argv[3:]):
@@ -45,6 +46,8 @@ _native.serve_proxy(types.SimpleNamespace(**settings), min(settings["wait_second
 """
 
 _RETRY_PAUSE_SECONDS = 0.05
+# A proxy's buffers are files in memory, so it cannot work under a lower limit on the size of a file.
+_MIN_FILE_LIMIT_BYTES = 32 << 20
 
 # One job's limits must not bind another. A proxy lifts its soft ones, and serves one set of hard ones.
 _LIMITS = [getattr(resource, f"RLIMIT_{name}") for name in ("AS", "CPU", "DATA", "FSIZE", "NOFILE", "NPROC")]
@@ -56,6 +59,8 @@ _lock_files: dict[Path, int] = {}
 def connect(settings: Settings, waits_for_ever: bool) -> _native.Session | None:
     """A session that reads through the proxy, or None if this process should use a client of its own."""
     if settings.read_proxy is False or not sys.executable or getattr(sys, "frozen", False):
+        return None
+    if 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[1] < _MIN_FILE_LIMIT_BYTES:
         return None
     try:
         socket = _socket_path(settings)

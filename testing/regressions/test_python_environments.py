@@ -183,3 +183,38 @@ def test_an_exit_amid_writing_threads_leaves_no_report_of_dropped_writes(lab: La
             with lab.path(0, str(number)).open("rb") as file:
                 outcome = attempt(os.fsync, file)
             expect(outcome is None, f"a sync after the exit gives {outcome!r}")
+
+
+def test_a_job_with_a_low_limit_on_file_sizes_can_read(lab: Lab) -> None:
+    program = """
+        import catena, resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, [1 << 20] * 2)
+        print(len(catena.Client(read_proxy=True).open("/shard").read()))
+    """
+    lab.up()
+    write_file(lab.path(0, "shard"), b"x" * 4 * MIB)
+    expect((output := output_of(lab, program)) == str(4 * MIB), f"the read gives {output}")
+
+
+def test_no_thread_of_the_package_takes_sigterm(lab: Lab) -> None:
+    # Only a process with eight cores starts threads for a large read.
+    program = """
+        import catena, os, re, signal
+        os.sched_setaffinity(0, range(os.cpu_count()))
+        client = catena.Client(read_proxy=False)
+        client.read_ranges([("/shard", 0, 4 << 20)])
+        with client.open("/copy", "wb") as copy:
+            copy.write(client.open("/shard").read())
+        for thread in set(os.listdir("/proc/self/task")) - {str(os.getpid())}:
+            try:
+                status = open(f"/proc/self/task/{thread}/status").read()
+            except OSError:
+                continue
+            is_blocked = int(re.search(r"SigBlk:\\s(.*)", status)[1], 16) >> signal.SIGTERM - 1 & 1
+            if not is_blocked and "Threads:\\t0" not in status:
+                print(status.split()[1])
+        print("checked")
+    """
+    lab.up()
+    write_file(lab.path(0, "shard"), b"x" * 8 * MIB)
+    expect((output := output_of(lab, program)) == "checked", f"these threads take it: {output}")

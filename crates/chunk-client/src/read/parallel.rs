@@ -25,11 +25,8 @@ static MAX_HELPED: LazyLock<usize> = LazyLock::new(|| {
 });
 
 static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    ThreadPoolBuilder::new()
-        .num_threads(*MAX_HELPED * PARTS)
-        .thread_name(|_| "parallel-read".into())
-        .build()
-        .ok()
+    let pool = ThreadPoolBuilder::new().num_threads(*MAX_HELPED * PARTS);
+    catena_wire::without_signals(|| pool.thread_name(|_| "parallel-read".into()).build()).ok()
 });
 
 /// `reads` counts those in progress, this one included.
