@@ -88,3 +88,15 @@ Medians of three runs in turn, on a quiet machine of 32 cores. Each of the newer
 | `catena bench append --seconds 4` on three mounts, appends/s | 880 | 853 |
 | `catena bench metadata`, creates/s | 1,294 | 1,304 |
 | The same, stats/s | 20,529 | 19,711 |
+
+The VM's host withheld processor time during the next comparison, so its training figures say little. Appends were 5 to 7% slower in each pair, and long reads 0 to 21%. Neither loss was traced to one fix.
+
+| In the order of the runs | 8e22b121 | fb7293b6 |
+|---|---|---|
+| Training, GiB/s | 3.23, 3.03, 6.36 | 4.13, 5.24, 4.32 |
+| Its checkpoint, GiB/s | 1.03, 2.11, 2.20 | 1.53, 1.73, 1.95 |
+| Appends/s | 710, 695, 781 | 658, 659, 724 |
+| Creates/s | 1,092, 958, 1,149 | 987, 1,030, 1,035 |
+| Stats/s | 16,325, 14,487, 18,290 | 15,854, 16,432, 16,162 |
+| Rereading 1 GiB with `dd bs=16M`, GB/s | 3.9, 4.2, 3.9 | 3.7, 3.3, 3.5 |
+| The same with `bs=64M` | 3.0, 3.3, 3.1 | 3.0, 2.8, 2.9 |
