@@ -19,10 +19,12 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
+| [Closes, unlocks and truncates wait while their mount has no free descriptor](close-waits-for-a-free-descriptor.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
+| [`catena accept --path` says that nothing below a graft is in doubt](accept-misreads-a-path-below-a-graft.md) | broken promise |
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [Files stay in doubt although every missing drive has returned](doubt-outlasts-the-return-of-every-drive.md) | broken promise |
@@ -35,7 +37,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: an exit amid writing threads can leave a false report of dropped writes](python-exit-leaves-a-false-report-of-loss.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
+| [`catena restore volume` can restore a volume into a store that is not its own](restore-of-a-volume-uses-the-default-store.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
+| [A slow `open` with `O_CREAT` gave `EIO` on a healthy host](slow-create-gives-eio-beside-a-rename.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 | [The status omits files that a restore lost before the upgrade was finalised](status-omits-a-restore-before-finalising.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
@@ -51,6 +55,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [A file that a cut-off host had open was deleted under it](open-file-is-deleted-under-a-silent-host.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
+| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
 | [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
 | [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
@@ -254,7 +259,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
 | [An append during a mount's upgrade replaced another host's record](size-raised-after-the-handover.md) | lost data |
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
-| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
 | [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [A meta standby that outlived a power cut served an old copy of etcd](standby-served-an-old-copy-of-etcd.md) | lost data |

@@ -35,6 +35,8 @@ const SENDER_WORDS: usize = 8;
 /// The thread that saves the writes, and its process.
 static TERMINATOR: OnceLock<(Thread, u32)> = OnceLock::new();
 static HAS_PYTHON_HANDLER: AtomicBool = AtomicBool::new(false);
+/// The default has been replaced, so a later handler that passes the signal on reaches [`before_default`].
+static GUARDS_DEFAULT: AtomicBool = AtomicBool::new(false);
 static IS_FATAL: AtomicBool = AtomicBool::new(false);
 /// The interpreter's lock has been taken for good.
 static IS_HALTED: AtomicBool = AtomicBool::new(false);
@@ -95,10 +97,13 @@ pub fn claim() {
     let found = action_of(SIGTERM);
     match found.sa_sigaction {
         // SIGTERM does not kill a container's first process.
-        SIG_DFL if owner != 1 => set_handler(handler_address(before_default)),
+        SIG_DFL if owner != 1 => {
+            GUARDS_DEFAULT.store(true, SeqCst);
+            set_handler(handler_address(before_default));
+        }
         SIG_DFL | SIG_IGN => {}
         handler if handler == handler_address(before_default) || displaced_by(handler).is_some() => {}
-        handler if is_pythons(handler) => {}
+        handler if needs_no_stand_in(handler) => {}
         handler => {
             let is_its_own =
                 |foreign: &OnceLock<sigaction>| foreign.get_or_init(|| found).sa_sigaction == handler;
@@ -127,8 +132,8 @@ pub fn await_outcome() {
 }
 
 /// The interpreter has native handlers too, such as that of `faulthandler`, which can pass the signal on to the default.
-fn is_pythons(handler: sighandler_t) -> bool {
-    HAS_PYTHON_HANDLER.load(SeqCst) && is_in_interpreter(handler)
+fn needs_no_stand_in(handler: sighandler_t) -> bool {
+    (HAS_PYTHON_HANDLER.load(SeqCst) || GUARDS_DEFAULT.load(SeqCst)) && is_in_interpreter(handler)
 }
 
 /// The answer is kept, because finding it out is slow.

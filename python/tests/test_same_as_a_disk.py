@@ -61,7 +61,7 @@ EXITS = {
     ),
     "faulthandler": (
         "import faulthandler; faulthandler.register(signal.SIGTERM, open(os.devnull, 'w'), chain=True)\n"
-        f"file.write(b'!'); {TERMINATE}"
+        "file.write(b'!'); signal.raise_signal(signal.SIGTERM); signal.signal(signal.SIGTERM, signal.SIG_IGN)"
     ),
     "blocked SIGTERM": (
         "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]); os.kill(os.getpid(), signal.SIGTERM)\n"

@@ -218,3 +218,19 @@ def test_no_thread_of_the_package_takes_sigterm(lab: Lab) -> None:
     lab.up()
     write_file(lab.path(0, "shard"), b"x" * 8 * MIB)
     expect((output := output_of(lab, program)) == "checked", f"these threads take it: {output}")
+
+
+@known_issue("some-native-sigterm-handlers-lose-writes")
+def test_writes_are_saved_once_native_code_has_restored_the_default(lab: Lab) -> None:
+    program = """
+        import catena, faulthandler, signal
+        faulthandler.register(signal.SIGTERM)
+        log = catena.Client().open("/log", "wb")
+        log.write(b"line")
+        faulthandler.unregister(signal.SIGTERM)
+        signal.raise_signal(signal.SIGTERM)
+    """
+    lab.up()
+    assert output_of(lab, program) == ""
+    found = attempt(lab.path(0, "log").read_bytes)
+    expect(found == b"line", f"the log has {found}")

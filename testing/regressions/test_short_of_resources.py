@@ -141,3 +141,14 @@ def test_a_cut_off_hosts_pages_are_gone_although_its_mount_can_start_no_thread(l
     write_file(there, NEW, 0)
     found = attempt(mapping.try_load, 0, len(OLD), seconds=3)
     expect(found != OLD, "a load gives the old bytes after another host's synced write")
+
+
+@known_issue("close-waits-for-a-free-descriptor")
+def test_a_close_with_nothing_in_flight_needs_no_free_descriptor(lab: Lab) -> None:
+    lab.up()
+    file, mount = open_before_another_host_appends(lab, "log"), lab.pid("mount-0")
+    limits = resource.prlimit(mount, resource.RLIMIT_NOFILE)
+    resource.prlimit(mount, resource.RLIMIT_NOFILE, (0, limits[1]))
+    has_ended = in_thread(os.close, file).has_ended(3)
+    resource.prlimit(mount, resource.RLIMIT_NOFILE, limits)
+    expect(has_ended, "the close waits")
