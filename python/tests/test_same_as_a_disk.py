@@ -61,7 +61,8 @@ EXITS = {
     ),
     "faulthandler": (
         "import faulthandler; faulthandler.register(signal.SIGTERM, open(os.devnull, 'w'), chain=True)\n"
-        "file.write(b'!'); signal.raise_signal(signal.SIGTERM); signal.signal(signal.SIGTERM, signal.SIG_IGN)"
+        "file.write(b'!'); os.kill(os.getpid(), signal.SIGTERM)\n"
+        "signal.signal(signal.SIGTERM, signal.SIG_IGN); file.write(b'late')"
     ),
     "blocked SIGTERM": (
         "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]); os.kill(os.getpid(), signal.SIGTERM)\n"
