@@ -55,6 +55,17 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 """
 
+# The real program, but for its version.
+TWO_RELEASES_OLD = r"""
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int main(int count, char **arguments) {
+    if (strcmp(arguments[count - 1], "--version")) return execv(PROGRAM, arguments);
+    return puts("catena 0.1.0\nprotocol 8 (oldest supported 7)") < 0;
+}
+"""
+
 
 def build(lab: Lab, code: str, *flags: str) -> Path:
     (source := lab.scratch / "built.c").write_text(code)
@@ -71,6 +82,15 @@ def test_a_remount_to_a_process_that_cannot_serve_leaves_a_working_mount(lab: La
     remount = lab.catena("remount", lab.path(0), "--binary", confined, check=False)
     found = attempt(read_file, here)
     expect(found == b"data", f"the remount exits with {remount.status}, and a read gives {found!r}")
+
+
+def test_a_remount_refuses_a_program_from_before_the_previous_release(lab: Lab) -> None:
+    lab.up(mounts=1)
+    write_file(lab.path(0, "file"), b"data")
+    serving, old = lab.pid("mount-0"), build(lab, TWO_RELEASES_OLD, f'-DPROGRAM="{lab.binary}"')
+    remount = lab.catena("remount", lab.path(0), "--binary", old, check=False)
+    expect(remount.status != 0 and "too old" in remount.stderr, f"the remount gives {remount}")
+    assert lab.pid("mount-0") == serving and read_file(lab.path(0, "file")) == b"data"
 
 
 def test_a_mount_whose_log_does_not_drain_outlives_a_restart_of_meta(lab: Lab) -> None:

@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_recovery::RecoveryTable;
+use catena_wire::OLDEST_PROTOCOL_VERSION;
 use rustix::process::{Signal, pidfd_send_signal};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -488,6 +489,13 @@ impl Supervisor {
             ensure!(began.elapsed() < PREPARE_TIMEOUT, "it did not reach the cluster in {PREPARE_TIMEOUT:?}");
             Ok(())
         })?;
+        // A cluster that has not been upgraded yet admits a release that cannot take over from this one.
+        let version =
+            successor.program.protocol_version(PREPARE_TIMEOUT).context("its `--version` failed")?;
+        ensure!(
+            version >= OLDEST_PROTOCOL_VERSION,
+            "its release (protocol {version}) is too old to take over; unmount, and mount again with it"
+        );
         mount.check_options(&options).map(|()| successor)
     }
 

@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +49,19 @@ impl Program {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         let file = detach_from_fuse(file).with_context(|| format!("cannot copy {}", path.display()))?;
         Ok(Self { path: path.into(), file: Arc::new(file), arguments, settings: String::new() })
+    }
+
+    /// The protocol version in the program's `--version`, which is the only place where every release tells it.
+    pub fn protocol_version(&self, limit: Duration) -> Result<u16> {
+        let mut command = Command::new(path_of(&self.file));
+        command.arg0(&self.path).arg("--version").env_remove(STAGE_VARIABLE).env_remove(NOTIFY_VARIABLE);
+        let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn()?;
+        if !child.stdout.as_ref().is_some_and(|output| is_readable(output, limit)) {
+            child.kill()?;
+        }
+        let text = String::from_utf8(child.wait_with_output()?.stdout)?;
+        let version = text.split_whitespace().skip_while(|word| *word != "protocol").nth(1);
+        Ok(version.context("it names no protocol")?.parse()?)
     }
 }
 
