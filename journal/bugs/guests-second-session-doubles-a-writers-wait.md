@@ -6,8 +6,13 @@
 
 **Found by.** Tests of the statements in docs/security.md, on a lab.
 
-**Cause.** By reading: `announce_size` in `meta/src/volume/followers.rs` makes one append wait for two rounds of notices. The second includes the sessions that began to follow during the first, and each has a whole lease in which to answer.
+**Cause.** An append waits for readers twice: for the recall of their leases before it writes, and for the notice of the new size afterwards. A trace of the test shows that the first session leaves the recall unanswered for 15.3 s,
+and the second session then does so with the notice. Each has 5 s to answer, and then a whole lease to expire in.
 
-**Fix.** None has been built. Do not let credentials that have an overdue answer follow in another session.
+**Fix.** None has been built. Meta cannot tell these two sessions from two honest hosts with the same credentials that stall one after the other, and each of those must be waited for. These ways fail for that reason:
+
+- Refusing new followers while their credentials have an overdue answer. The second session can follow beforehand, and answer the recall promptly.
+- Renewing no session of such credentials. One dead host would then end the leases of every host that shares its credentials.
+- Not waiting for the second session. An honest host's read could then end at the old size after the append has returned.
 
 **Test.** `test_a_guest_with_two_sessions_delays_an_append_only_once` in `testing/regressions/test_stated_bounds.py` is expected to fail.
