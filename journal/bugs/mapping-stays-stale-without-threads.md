@@ -1,6 +1,6 @@
 # A mapping stays stale on a cut-off host whose mount can start no thread
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A host had a file mapped, and was cut off while its serving process could start no thread. Another host overwrote and synced the file once the lease had ended.
 Three seconds later the mapping still gave the old bytes. With threads to spare, the load waits.
@@ -10,6 +10,10 @@ Three seconds later the mapping still gave the old bytes. With threads to spare,
 **Cause.** This comes from reading. The drop of pages before a lease ends needs new threads: one of the `invalidation` pool (`client/src/read/invalidator.rs`) unless one is idle, and one in `try_to_drop` (`mount/src/kernel/page_reads.rs`).
 Both wait until the system allows a thread, and the lease ends meanwhile. [The supervisor drops the pages](mapping-stays-stale-on-a-cut-off-host.md) only for a serving process that is frozen or dead.
 
-**Fix.** None yet. The mount could keep threads for this drop, as `ThreadPool::reserve_threads` does, or have the supervisor make a drop that is late.
+**Fix.** Both steps run in pools that keep threads from the mount's start: two for invalidations, and four for their attempts.
 
-**Test.** `test_a_cut_off_hosts_pages_are_gone_although_its_mount_can_start_no_thread` in `testing/regressions/test_short_of_resources.py` is expected to fail. It passes if the drop gets the room of a thread that has just ended.
+**Cost.** Six idle threads for each mount.
+
+**Still open.** By reading, a drop that the kernel holds up keeps its thread. So while no thread can be started, two such files, or four attempts that page reads have stopped, delay the drops of other files past the lease.
+
+**Test.** None for what is still open, which has not been reproduced. The fix has `test_a_cut_off_hosts_pages_are_gone_although_its_mount_can_start_no_thread` in `testing/regressions/test_short_of_resources.py`.

@@ -18,6 +18,6 @@ So the unlock does not wait for the write. Likewise the last part of the append 
 
 **Fix.** One function reads a thread's status, and waits while the mount lacks descriptors or memory. `ThreadState::of` and `processes::is_exiting` both use it.
 
-**Cost.** [Closes, unlocks and truncates wait](close-waits-for-a-free-descriptor.md) until a descriptor is free.
+**Cost.** At first, [closes, unlocks and truncates waited](close-waits-for-a-free-descriptor.md) until a descriptor was free.
 
 **Test.** `test_a_long_append_replaces_nothing_while_its_mount_has_no_free_descriptor` and `test_no_write_lands_after_its_unlock_while_its_mount_has_no_free_descriptor` in `testing/regressions/test_short_of_resources.py`.

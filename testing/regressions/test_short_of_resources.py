@@ -19,7 +19,6 @@ from harness import (
     attempt,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     write_file,
@@ -115,7 +114,6 @@ def test_no_write_lands_after_its_unlock_while_its_mount_has_no_free_descriptor(
         expect(os.pread(second, len(NEW), 0) == NEW, "the former holder's write replaces a synced one")
 
 
-@known_issue("lock-from-the-end-without-descriptors")
 def test_a_lock_counts_from_the_true_end_while_its_mount_has_no_free_descriptor(lab: Lab) -> None:
     lab.up()
     file, other = open_before_another_host_appends(lab, "log"), os.open(lab.path(1, "log"), os.O_WRONLY)
@@ -126,8 +124,6 @@ def test_a_lock_counts_from_the_true_end_while_its_mount_has_no_free_descriptor(
         expect(rival is not None, "two hosts have locked the byte after the end of the log")
 
 
-# The drop can get the room of a thread that has just ended.
-@known_issue("mapping-stays-stale-without-threads", sometimes=True)
 def test_a_cut_off_hosts_pages_are_gone_although_its_mount_can_start_no_thread(lab: Lab) -> None:
     lab.up()
     lab.kill("mount-0")
@@ -143,7 +139,6 @@ def test_a_cut_off_hosts_pages_are_gone_although_its_mount_can_start_no_thread(l
     expect(found != OLD, "a load gives the old bytes after another host's synced write")
 
 
-@known_issue("close-waits-for-a-free-descriptor")
 def test_a_close_with_nothing_in_flight_needs_no_free_descriptor(lab: Lab) -> None:
     lab.up()
     file, mount = open_before_another_host_appends(lab, "log"), lab.pid("mount-0")
@@ -152,3 +147,15 @@ def test_a_close_with_nothing_in_flight_needs_no_free_descriptor(lab: Lab) -> No
     has_ended = in_thread(os.close, file).has_ended(3)
     resource.prlimit(mount, resource.RLIMIT_NOFILE, limits)
     expect(has_ended, "the close waits")
+
+
+def test_a_file_of_known_size_is_locked_unlocked_and_closed_without_a_free_descriptor(lab: Lab) -> None:
+    lab.up()
+    write_file(path := lab.path(0, "file"), OLD)
+    file, mount = os.open(path, os.O_RDWR), lab.pid("mount-0")
+    limits = resource.prlimit(mount, resource.RLIMIT_NOFILE)
+    resource.prlimit(mount, resource.RLIMIT_NOFILE, (0, limits[1]))
+    kinds = fcntl.LOCK_EX, fcntl.LOCK_UN, fcntl.LOCK_EX
+    outcomes = [attempt(fcntl.lockf, file, kind, 1, 1) for kind in kinds] + [attempt(os.close, file)]
+    resource.prlimit(mount, resource.RLIMIT_NOFILE, limits)
+    expect(outcomes == [None] * 4, f"a lock, an unlock, a lock and a close give {outcomes}")

@@ -45,6 +45,7 @@ impl Core {
             self.give_back(self.inodes.evict());
         }
         self.recalls.keep_threads(0);
+        self.inodes.invalidator.release_threads();
     }
 
     /// Acts once on each session lease that is about to run out by this host's clock.

@@ -6,10 +6,10 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::fuse::ThreadState;
 use crate::fuse::slots::{SLOT_COUNT, Slot};
@@ -29,6 +29,10 @@ pub struct Gate {
     activities: Box<[AtomicI32]>,
     /// By slot: the worker's number in `/proc`, which may be that of an outer PID namespace.
     proc_ids: Box<[AtomicI32]>,
+    /// By slot: how many of its worker's reads of the device have ended.
+    ended_reads: Box<[AtomicU64]>,
+    /// By slot: [`WAKE_SIGNAL`] may be on its way to the worker.
+    are_signalled: Box<[AtomicBool]>,
     /// How often the gate has been opened. Held while signals are sent.
     openings: Mutex<u64>,
     opened: Condvar,
@@ -52,6 +56,8 @@ impl Gate {
             is_closed: AtomicBool::new(false),
             activities: by_slot(IDLE),
             proc_ids: by_slot(0),
+            ended_reads: (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            are_signalled: (0..SLOT_COUNT).map(|_| AtomicBool::new(false)).collect(),
             openings: Mutex::new(0),
             opened: Condvar::new(),
         })
@@ -65,9 +71,12 @@ impl Gate {
         self.enter(slot, THREAD.with(|thread| *thread));
         let received = receive(slot);
         self.activities[slot.index].store(RECEIVED, SeqCst);
-        if self.is_closed.load(SeqCst) {
-            // A signal may be on its way. Take it now, rather than in a system call that does not expect it.
-            drop(self.openings.lock());
+        self.ended_reads[slot.index].fetch_add(1, SeqCst);
+        if self.are_signalled[slot.index].load(SeqCst) {
+            // Take the signal now, rather than in a system call that does not expect it.
+            let openings = self.openings.lock();
+            self.are_signalled[slot.index].store(false, SeqCst);
+            drop(openings);
             std::thread::yield_now();
         }
         received
@@ -80,19 +89,46 @@ impl Gate {
 
     /// Returns once the workers have noted every request that the kernel has handed out so far.
     pub fn await_receivers(&self) {
-        // A worker that sleeps in reading the device has not been given a request.
-        let is_asleep = |id: &AtomicI32| {
-            ThreadState::of(Path::new(&format!("/proc/self/task/{}", id.load(SeqCst)))) == ThreadState::Asleep
-        };
-        for (activity, proc_id) in self.activities.iter().zip(&self.proc_ids) {
+        for (slot, activity) in self.activities.iter().enumerate() {
+            let mut first_seen = None;
             loop {
-                match activity.load(SeqCst) {
-                    IDLE | SERVING => break,
-                    thread @ 1.. if is_asleep(proc_id) && activity.load(SeqCst) == thread => break,
-                    _ => std::thread::sleep(Duration::from_micros(100)),
+                let seen = activity.load(SeqCst);
+                if matches!(seen, IDLE | SERVING) {
+                    break;
                 }
+                let ended_reads = self.ended_reads[slot].load(SeqCst);
+                let is_later_read = ended_reads > *first_seen.get_or_insert(ended_reads);
+                // A worker that sleeps in reading the device has not been given a request.
+                if seen > 0
+                    && (is_later_read || self.is_asleep_or_wake(slot))
+                    && activity.load(SeqCst) == seen
+                {
+                    break;
+                }
+                std::thread::sleep(Duration::from_micros(100));
             }
         }
+    }
+
+    /// Looking at a worker takes a descriptor. If none is free, the worker's read is interrupted, so that it ends either way.
+    fn is_asleep_or_wake(&self, slot: usize) -> bool {
+        let directory = format!("/proc/self/task/{}", self.proc_ids[slot].load(SeqCst));
+        let state = ThreadState::try_of(Path::new(&directory));
+        if state.is_none() {
+            self.wake(slot, &self.openings.lock());
+        }
+        state == Some(ThreadState::Asleep)
+    }
+
+    /// Interrupts the worker if it may be reading the device. Returns its activity.
+    fn wake(&self, slot: usize, _openings: &MutexGuard<u64>) -> i32 {
+        self.are_signalled[slot].store(true, SeqCst);
+        let activity = self.activities[slot].load(SeqCst);
+        if activity > 0 {
+            // SAFETY: the call takes no pointer, and can reach only threads of this process.
+            unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), activity, WAKE_SIGNAL) };
+        }
+        activity
     }
 
     /// Waits until the gate is open. The worker then counts as serving.
@@ -117,15 +153,11 @@ impl Gate {
 
     /// Shuts the gate, wakes the receivers, and returns whether all workers are idle. Call it until they are.
     pub fn close(&self) -> bool {
-        let _openings = self.openings.lock();
+        let openings = self.openings.lock();
         self.is_closed.store(true, SeqCst);
         let mut is_idle = true;
-        for activity in self.activities.iter().map(|activity| activity.load(SeqCst)) {
-            is_idle &= activity == IDLE;
-            if activity > 0 {
-                // SAFETY: the call takes no pointer, and can reach only threads of this process.
-                unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), activity, WAKE_SIGNAL) };
-            }
+        for slot in 0..SLOT_COUNT {
+            is_idle &= self.wake(slot, &openings) == IDLE;
         }
         is_idle
     }

@@ -12,6 +12,8 @@ use std::sync::{Arc, OnceLock};
 use crate::{Result, interrupt};
 
 const THREADS: usize = 16;
+/// Pages must go before their lease ends, even if the system refuses to start a thread.
+const KEPT_THREADS: usize = 2;
 
 /// Runs the callback that drops pages. Its drops are kept by number, because they can outlast a cached inode.
 pub(crate) struct Invalidator {
@@ -60,6 +62,12 @@ impl Invalidator {
     /// Only the first callback is kept.
     pub fn set_callback(&self, drop_pages: impl Fn(InodeId) + Send + Sync + 'static) {
         self.callback.get_or_init(|| Box::new(drop_pages));
+        self.pool.keep_threads(KEPT_THREADS);
+    }
+
+    /// Call once the client has stopped.
+    pub fn release_threads(&self) {
+        self.pool.keep_threads(0);
     }
 
     /// Whether `munmap` and `sync_file_range` wait for the answers to their write-backs.

@@ -10,18 +10,38 @@ use crate::fuse::caller;
 use crate::fuse::caller_memory::CallerMemory;
 
 impl Adapter {
-    pub(super) fn with_true_range(&self, header: InHeader, mut request: LockIn) -> Result<LockIn> {
+    pub(super) fn with_true_range(&self, node: u64, header: InHeader, mut request: LockIn) -> Result<LockIn> {
+        if request.flags & LOCK_FLOCK != 0 {
+            return Ok(request);
+        }
         let look = move || {
             let [_, _, address, ..] = caller::arguments(header.pid, libc::SYS_fcntl)?;
             CallerMemory::new(header.pid).lock_from_end(address)
         };
-        if request.flags & LOCK_FLOCK == 0
-            && let Some((start, length)) = self.inspections.run(header, look)
-        {
-            let size = self.client.size(InodeId(header.node)).errno()?;
-            (request.lock.start, request.lock.end) = first_and_last(size, start, length)?;
+        match self.inspections.run(header, move || Some(look())) {
+            Some(Some((start, length))) => {
+                let size = self.client.size(InodeId(header.node)).errno()?;
+                (request.lock.start, request.lock.end) = first_and_last(size, start, length)?;
+            }
+            Some(None) => {}
+            None => self.check_unseen_range(node, header, request)?,
         }
         Ok(request)
+    }
+
+    /// The inspection has failed, so the range may count from the end. It is then right only if the kernel had the true size.
+    fn check_unseen_range(&self, node: u64, header: InHeader, request: LockIn) -> Result<()> {
+        let Some(remembered) = self.files.look(node, |file| file.size.clone()) else { return Ok(()) };
+        // To count this range from the end, the caller would have had to know the remembered size, and to mean the whole file.
+        let is_whole_file = (request.lock.start, request.lock.end) == (0, i64::MAX as u64)
+            && !remembered.may_have_been(0, header.unique);
+        if is_whole_file
+            || remembered.was_surely(self.client.size(InodeId(header.node)).errno()?, header.unique)
+        {
+            Ok(())
+        } else {
+            Err(Errno::NOLCK)
+        }
     }
 }
 

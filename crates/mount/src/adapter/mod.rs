@@ -153,6 +153,7 @@ impl Adapter {
         let files = Arc::new(Files::restore(device.clone(), &records)?);
         let (notified, holding, evicting) = (files.clone(), files.clone(), files.clone());
         client.inspect_with(lock_holders::ProcInspector::default());
+        crate::kernel::page_reads::keep_threads_for_drops();
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
         client.on_held_write_back(move |inode, held| holding.drop_pages_outside(inode, held));
         let baselines =
@@ -422,12 +423,14 @@ impl Adapter {
             }
             opcode::RELEASE | opcode::RELEASEDIR => self.release(node, Handle(arguments.take()?)).map(encode),
 
-            opcode::GETLK => self.test_lock(self.with_true_range(header, arguments.take()?)?).map(encode),
-            opcode::SETLK => {
-                self.lock(node, header.pid, self.with_true_range(header, arguments.take()?)?).map(encode)
+            opcode::GETLK => {
+                self.test_lock(self.with_true_range(node, header, arguments.take()?)?).map(encode)
             }
+            opcode::SETLK => self
+                .lock(node, header.pid, self.with_true_range(node, header, arguments.take()?)?)
+                .map(encode),
             opcode::SETLKW => self
-                .await_lock(node, header.pid, self.with_true_range(header, arguments.take()?)?)
+                .await_lock(node, header.pid, self.with_true_range(node, header, arguments.take()?)?)
                 .map(encode),
             opcode::IOCTL => self.ioctl(header, arguments),
             // The kernel falls back on something else, and does not ask again.

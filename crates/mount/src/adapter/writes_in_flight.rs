@@ -111,12 +111,14 @@ impl Adapter {
                 if may_unlock || self.client.is_writable(Handle(handle)) {
                     await_receivers();
                 }
-                let is_exiting = std::cell::LazyCell::new(|| processes::is_exiting(thread));
+                // If this is unknown, the call does the work of both an exit and a close.
+                let is_exiting = std::cell::LazyCell::new(|| processes::try_is_exiting(thread));
                 await_all(&|it| {
-                    it.lock_owner == lock_owner && (it.handle == handle || may_unlock || *is_exiting)
+                    it.lock_owner == lock_owner
+                        && (it.handle == handle || may_unlock || *is_exiting != Some(false))
                 });
                 // An exit has written its mappings back already. A close drops its locks whatever fails.
-                if may_unlock && !*is_exiting {
+                if may_unlock && *is_exiting != Some(true) {
                     let _ = write_back_stores();
                 }
             }

@@ -28,6 +28,12 @@ pub fn is_exiting(thread: u32) -> bool {
     status_field(thread, "VmSize:").is_none()
 }
 
+/// As [`is_exiting`], but gives `None` where that would wait for a free descriptor.
+pub fn try_is_exiting(thread: u32) -> Option<bool> {
+    let status = super::thread_state::try_read_status(format!("/proc/{thread}").as_ref()).ok()?;
+    Some(!super::caller::shows_memory(&String::from_utf8_lossy(&status.unwrap_or_default())))
+}
+
 /// Whether this process may not look at the thread's descriptors.
 pub fn is_hidden(thread: u32) -> bool {
     descriptors_of(thread).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)

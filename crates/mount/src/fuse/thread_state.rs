@@ -14,10 +14,18 @@ pub fn is_shortage(error: &std::io::Error) -> bool {
 /// has no request on its way.
 pub fn read_status(directory: &Path) -> Option<Vec<u8>> {
     loop {
-        match std::fs::read(directory.join("status")) {
-            Err(error) if is_shortage(&error) => std::thread::sleep(SHORTAGE_PAUSE),
-            status => return status.ok(),
+        match try_read_status(directory) {
+            Ok(status) => return status,
+            Err(_) => std::thread::sleep(SHORTAGE_PAUSE),
         }
+    }
+}
+
+/// As [`read_status`], but fails during a shortage.
+pub fn try_read_status(directory: &Path) -> std::io::Result<Option<Vec<u8>>> {
+    match std::fs::read(directory.join("status")) {
+        Err(error) if is_shortage(&error) => Err(error),
+        status => Ok(status.ok()),
     }
 }
 
@@ -34,7 +42,15 @@ pub enum ThreadState {
 
 impl ThreadState {
     pub fn of(directory: &Path) -> Self {
-        let status = read_status(directory).unwrap_or_default();
+        Self::in_status(&read_status(directory).unwrap_or_default())
+    }
+
+    /// As [`Self::of`], but gives `None` where that would wait out a shortage.
+    pub fn try_of(directory: &Path) -> Option<Self> {
+        Some(Self::in_status(&try_read_status(directory).ok()?.unwrap_or_default()))
+    }
+
+    fn in_status(status: &[u8]) -> Self {
         match status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"State:\t")?.first()) {
             Some(b'R') => Self::Runnable,
             Some(b'D') => Self::Blocked,

@@ -14,12 +14,13 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use catena_client::{InodeId, Interrupt};
+use catena_wire::ThreadPool;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::{Errno, Result};
 
@@ -31,6 +32,16 @@ const INTERRUPT_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a change waits for a read, which may be waiting for a write-back that needs the change's memory. It doubles
 /// each time that the read is overtaken, so that a slow read still ends.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+/// Pages must go before their lease ends, even if the system refuses to start a thread. An attempt that a read has stopped keeps
+/// its thread, so one would not do.
+const KEPT_DROP_THREADS: usize = 4;
+
+static DROP_THREADS: LazyLock<Arc<ThreadPool>> = LazyLock::new(|| ThreadPool::new("drop-pages", usize::MAX));
+
+/// Call when the mount starts.
+pub fn keep_threads_for_drops() {
+    DROP_THREADS.keep_threads(KEPT_DROP_THREADS);
+}
 
 /// The page reads that are being served, and have not yet learned whether their bytes may become pages.
 #[derive(Default)]
@@ -241,10 +252,7 @@ impl PageReads {
             }
             let _ = finish.send(());
         };
-        if std::thread::Builder::new().name("drop-pages".into()).spawn(attempt).is_err() {
-            std::thread::sleep(POLL_INTERVAL);
-            return false;
-        }
+        DROP_THREADS.run(attempt);
         while finished.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
             if self.table.lock().reads.iter().any(|read| read.node == node && read.number > latest) {
                 is_replaced.store(true, Relaxed);

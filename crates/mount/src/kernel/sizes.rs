@@ -252,6 +252,13 @@ impl RememberedSize {
         self.may_be(size) || self.has_passed(size, request)
     }
 
+    /// Whether the kernel has `size`, and no raise has given it that since it made `request`.
+    pub fn was_surely(&self, size: u64, request: u64) -> bool {
+        (self.low, self.high) == (size, size)
+            && self.raise.is_none()
+            && self.passed.iter().all(|passed| passed.last_request < request)
+    }
+
     pub fn may_be(&self, size: u64) -> bool {
         (self.low..=self.high).contains(&size) || self.raise.is_some_and(|raise| raise.size == size)
     }
