@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Operation, Reply, Serial, Want};
+use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Operation, Reply, Serial, VolumeId, Want};
 use rustix::io::Errno;
 
 use crate::client::Core;
@@ -33,26 +33,34 @@ impl Client {
         creator: Creator,
         options: OpenOptions,
     ) -> Result<(Attributes, Handle)> {
-        let unsynced = unsynced_by(options.sync);
+        let session = self.core.session(VolumeId::of(parent))?;
         loop {
-            let new = NewInode { wants_ownership: options.write, unsynced, ..creator.new_inode(Kind::File) };
-            match self.core.create(parent, name, new) {
-                Ok((inode, attributes)) => {
-                    let options = OpenOptions { truncate: false, ..options };
-                    if let Some(owner) = inode.state.lock().owner.as_mut().filter(|_| !options.sync) {
-                        owner.record_announced();
-                    }
-                    let handle = self.core.open(inode, Kind::File, options);
-                    return Ok((attributes, handle.map_err(Error::after_partial_change)?));
-                }
+            match session.while_creating(|| self.open_new(parent, name, creator, options)) {
                 Err(error) if error.is(meta::Error::Exists) && !options.exclusive => {}
-                Err(error) => return Err(error),
+                outcome => return outcome,
             }
             match self.open_by_name(parent, name, options) {
                 Err(error) if error.is(meta::Error::NotFound) || error.is(meta::Error::Stale) => {}
                 outcome => return outcome,
             }
         }
+    }
+
+    fn open_new(
+        &self,
+        parent: InodeId,
+        name: &[u8],
+        creator: Creator,
+        options: OpenOptions,
+    ) -> Result<(Attributes, Handle)> {
+        let unsynced = unsynced_by(options.sync);
+        let new = NewInode { wants_ownership: options.write, unsynced, ..creator.new_inode(Kind::File) };
+        let (inode, attributes) = self.core.create(parent, name, new)?;
+        if let Some(owner) = inode.state.lock().owner.as_mut().filter(|_| !options.sync) {
+            owner.record_announced();
+        }
+        let handle = self.core.open(inode, Kind::File, OpenOptions { truncate: false, ..options });
+        Ok((attributes, handle.map_err(Error::after_partial_change)?))
     }
 
     fn open_by_name(

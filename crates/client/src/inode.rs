@@ -24,6 +24,7 @@ use crate::execution::Execution;
 use crate::following::Following;
 use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::HeldLocks;
+use crate::late_grants::LateGrants;
 use crate::names::prefetch::Prefetcher;
 use crate::read::invalidator::Invalidator;
 use crate::read::pages::Pages;
@@ -45,6 +46,7 @@ pub(crate) struct Inode {
     /// Never held across a transfer or a call.
     pub state: Mutex<State>,
     pub changed: Condvar,
+    cached_at: Moment,
 }
 
 impl Inode {
@@ -59,7 +61,14 @@ impl Inode {
             session,
             state: Mutex::new(State::new(id, invalidator, recovery)),
             changed: Condvar::new(),
+            cached_at: Moment::now(),
         }
+    }
+
+    /// A recall can name a new file before its creator has learned the number. So an inode that this client first heard of during
+    /// a creating `open` keeps its hold until that call has ended. Otherwise meta could remove it before it has been opened.
+    pub fn may_give_up_hold(&self, state: &State) -> bool {
+        !state.is_in_use() && !self.session.is_creating_since(self.cached_at)
     }
 
     /// Locks the state, and fails if the handles that were open at `earlier` have failed since.
@@ -131,6 +140,7 @@ pub(crate) struct State {
     pub is_giving_up_mode: bool,
     /// Until then the mode is not given up under a read in progress, because one of them has had to start again.
     pub readers_awaited_until: Moment,
+    pub late_grants: LateGrants,
     pub shared: SharedUse,
     /// They last while the file is open for writing, since a writer that pauses loses its lease mode.
     pub streams: Streams,
@@ -233,6 +243,7 @@ impl State {
             ended_epoch: Epoch(0),
             is_giving_up_mode: false,
             readers_awaited_until: Moment::ZERO,
+            late_grants: LateGrants::default(),
             shared: SharedUse::default(),
             streams: Streams::default(),
             punched: 0..0,

@@ -127,6 +127,9 @@ impl Core {
         let answer = answer
             .map_err(|error| if is_open && !state.is_directory() { error.for_open_file() } else { error });
         let (Reply::InodeInfo(info), ticket) = answer? else { return Err(Error::unexpected_reply()) };
+        if info.grant.is_some() {
+            state.late_grants.record_arrival(info.serial, Moment::now());
+        }
         if is_for_pages && info.grant.is_none() {
             // Another call has been granted the ownership. Its reply is older, and would be ignored after this one.
             inode.changed.wait_while_for(state, |state| state.owner.is_none() && state.acquirers > 0, GRACE);
@@ -220,8 +223,7 @@ impl Core {
     fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, mut recall: Recall) {
         let mut state = inode.state.lock();
         if recall.mode {
-            let is_early = |state: &mut State| state.mode == LeaseMode::None && state.acquirers > 0;
-            inode.changed.wait_while_until(&mut state, is_early, Instant::now() + GRACE);
+            await_overtaken_grant(inode, &mut state, recall);
             // Without the ownership that is being recalled, the pages would be dropped for a mere reader.
             let is_becoming_owner = |state: &mut State| {
                 let awaits_grant =
@@ -247,7 +249,7 @@ impl Core {
         if recall.names {
             self.inodes.end_names(inode.id, &mut state);
         }
-        let release = if (!state.held || state.unlinked) && !state.is_in_use() {
+        let release = if (!state.held || state.unlinked) && inode.may_give_up_hold(&state) {
             self.inodes.forget(inode, &mut state)
         } else {
             state.remember_until = inode.session.latest();
@@ -313,6 +315,18 @@ impl Core {
         state.following.record_expiry();
         state.save_all();
         inode.changed.notify_all();
+    }
+}
+
+/// Lets the call that has asked for the recalled mode use it once. See [`crate::late_grants`].
+fn await_overtaken_grant(inode: &Inode, state: &mut Guard<'_>, recall: Recall) {
+    let began = Moment::now();
+    while state.mode == LeaseMode::None && state.acquirers > 0 {
+        let left = GRACE.max(state.late_grants.patience()).saturating_sub(Moment::now() - began);
+        if left.is_zero() {
+            return state.late_grants.record_vain_wait(recall.serial, began);
+        }
+        inode.changed.wait_for(state, left);
     }
 }
 

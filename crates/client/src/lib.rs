@@ -39,6 +39,7 @@ mod handover;
 mod inode;
 mod inode_cache;
 mod interrupt;
+mod late_grants;
 mod lease;
 mod locks;
 mod lost_locks;

@@ -76,7 +76,9 @@ impl Core {
             Some(Task::AwaitAppends) => self.await_appends(inode, &mut state).map(|_| None),
             Some(Task::StepDown) => self.step_down(inode, &mut state).map(|_| None),
             Some(Task::LeaveSharing) => self.give_up_mode(inode, &mut state, AfterCommit::Release).map(Some),
-            Some(Task::Forget) => Ok(Some(self.inodes.forget(inode, &mut state))),
+            Some(Task::Forget) => {
+                Ok(inode.may_give_up_hold(&state).then(|| self.inodes.forget(inode, &mut state)))
+            }
             Some(Task::WithdrawAsAppender) => self.withdraw_as_appender(inode, &mut state).map(|_| None),
             Some(Task::WithdrawAsWriter) => {
                 inode.withdraw_as_writer(&mut state);

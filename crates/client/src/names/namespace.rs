@@ -399,7 +399,7 @@ impl Core {
         let mut state = inode.state.lock();
         // Keep the hold if an error is unreported: only a holder is told that the last name has gone, which lets it
         // discard the error.
-        if !state.is_in_use() && !state.has_error_to_report() {
+        if inode.may_give_up_hold(&state) && !state.has_error_to_report() {
             return Some(self.inodes.forget(&inode, &mut state));
         }
         drop(state);

@@ -81,6 +81,8 @@ struct Joined {
 struct Calls {
     latest: u64,
     in_flight: BTreeSet<u64>,
+    /// When each creating `open` in progress began, the oldest first.
+    creates_began: Vec<Moment>,
 }
 
 /// A call's sequence number. The call counts as in flight for [`Session::oldest_in_flight`] until the ticket is
@@ -192,6 +194,20 @@ impl Session {
     pub fn oldest_in_flight(&self) -> u64 {
         let calls = self.calls.lock();
         calls.in_flight.first().copied().unwrap_or(calls.latest + 1)
+    }
+
+    /// Runs a call that creates a file and opens it. See [`crate::inode::Inode::may_give_up_hold`].
+    pub fn while_creating<T>(&self, create: impl FnOnce() -> T) -> T {
+        let (mut calls, began) = (self.calls.lock(), Moment::now());
+        calls.creates_began.push(began);
+        let outcome = parking_lot::MutexGuard::unlocked(&mut calls, create);
+        let position = calls.creates_began.partition_point(|&earlier| earlier < began);
+        calls.creates_began.remove(position);
+        outcome
+    }
+
+    pub fn is_creating_since(&self, moment: Moment) -> bool {
+        self.calls.lock().creates_began.first().is_some_and(|&began| began <= moment)
     }
 
     pub fn check_alive(&self) -> Result<()> {
