@@ -11,7 +11,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
 | [An unlock succeeds although a crash has lost the stores to a file that was already unmapped](unlock-misses-stores-lost-in-a-crash.md) | lost data |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
-| [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
@@ -64,6 +63,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long append that fails can leave its first bytes in the log](failed-long-append-leaves-its-first-bytes.md) | wrong answer |
 | [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
 | [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
+| [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
 | [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
 | [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |

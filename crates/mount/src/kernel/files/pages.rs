@@ -1,9 +1,10 @@
 //! The kernel's pages of a file: reads that fill them, and drops.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use catena_client::InodeId;
+use catena_client::{InodeId, in_parallel};
 use rustix::io::{Errno, Result};
 
 use super::Files;
@@ -13,6 +14,18 @@ use crate::kernel::page_reads::ReadWait;
 
 /// A change fails once the drop before it has had no write-back answered for this long.
 const MAX_STALL: Duration = Duration::from_secs(60);
+const MIN_SHARE_BYTES: u64 = 8 << 20;
+
+static THREADS: LazyLock<u64> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, |cores| cores.get().min(32) as u64));
+
+/// Divides a file between the threads of a drop. The kernel clears each page from every mapping of it, which can take one
+/// core longer than a lease lasts. The last share is open-ended, since `size` may be out of date.
+fn shares(size: u64, threads: u64) -> Vec<Range<u64>> {
+    let step = size.div_ceil(threads).max(1).next_multiple_of(MIN_SHARE_BYTES);
+    let count = size.div_ceil(step).max(1);
+    (1..=count).map(|next| (next - 1) * step..if next == count { u64::MAX } else { next * step }).collect()
+}
 
 impl Files {
     /// The nodes that may have pages.
@@ -114,8 +127,11 @@ impl Files {
 
     fn drop_pages_of(&self, nodes: Vec<u64>) {
         for node in nodes {
+            // Modified pages must be written back in order, so they are not shared out.
+            let size = self.size_if_paged(node).filter(|_| !self.may_have_writable_mapping(node));
+            let shares = shares(size.unwrap_or(0), *THREADS);
             self.while_dropping(node, || {
-                self.page_reads.drop_other_pages(&self.device, node, &(0..u64::MAX))
+                in_parallel(&shares, |bytes| self.page_reads.drop_other_pages(&self.device, node, bytes));
             });
         }
     }
@@ -186,5 +202,19 @@ impl Files {
     ) -> Result<T> {
         let drop_pages = || self.drop_for_change(self.nodes_with_pages(inode), &bytes);
         self.page_reads.exclude(inode, node, &bytes, drop_pages, change)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shares_of_a_drop_cover_every_byte_once() {
+        for (size, count) in [(0, 1), (MIN_SHARE_BYTES, 1), (MIN_SHARE_BYTES + 1, 2), (i64::MAX as u64, 7)] {
+            let shares = shares(size, 7);
+            assert_eq!((shares.len(), shares[0].start, shares[count - 1].end), (count, 0, u64::MAX));
+            assert!(shares.windows(2).all(|pair| pair[0].end == pair[1].start));
+        }
     }
 }
