@@ -2,9 +2,22 @@
 
 import json
 import os
+import signal
 import time
 
-from harness import Lab, attempt, eventually, expect, known_issue, read_file, summary, wait_until, write_file
+from harness import (
+    Lab,
+    attempt,
+    eventually,
+    expect,
+    freeze,
+    in_thread,
+    known_issue,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
 from harness.older_copies import expect_contents, restore_the_table
 
 
@@ -61,6 +74,31 @@ def test_chains_stay_abandoned_when_an_earlier_table_is_restored(lab: Lab) -> No
     abandoned = wait_until(lambda: lab.status()["abandoned"], "chains are abandoned")
     restore_the_table(lab, lambda: None, "--without", ",".join(replaced))
     expect(eventually(lambda: lab.status().get("abandoned") == abandoned, 10), "the chains are awaited again")
+
+
+def test_chains_stay_abandoned_if_the_table_is_lost_as_soon_as_the_command_returns(lab: Lab) -> None:
+    lab.up(servers=4, mounts=0)
+    back_up(lab)
+    replace_drives(lab, *(replaced := lab.servers()[:3]))
+    chains = [it["chain"] for it in lab.status()["unavailable"]]
+    pids = [lab.pid(server) for server in lab.servers()]
+
+    def thaw() -> None:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+    for pid in pids:
+        freeze(pid)
+    command = in_thread(lambda: lab.admin("abandon", "--accept-data-loss", check=False).status)
+    if not eventually(command.has_ended, 1) or command.result() != 0:
+        thaw()
+        # A command that starts late finds every chain down, and refuses.
+        if command.result() != 0:
+            wait_until(lambda: len(lab.status()["unavailable"]) <= len(chains), "the other chains serve")
+            lab.admin("abandon", "--accept-data-loss")
+    restore_the_table(lab, thaw, "--without", ",".join(replaced))
+    found = wait_until(lab.status, "a manager leads")["abandoned"]
+    expect(found == sorted(chains), f"{found} are abandoned, of {chains}")
 
 
 def test_a_drained_server_stays_empty_when_an_earlier_table_is_restored(lab: Lab) -> None:

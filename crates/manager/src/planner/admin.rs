@@ -45,7 +45,19 @@ impl Planner {
         let left: Vec<_> = chains.iter().filter(|id| !self.table.abandoned.contains(id)).collect();
         self.abandoning.extend(left.iter().copied());
         self.watched.extend(left.iter().copied());
-        Ok(if left.is_empty() { Response::Done } else { Response::NotYet })
+        let revision = chains.iter().map(|&id| self.table[id].record.revision).max();
+        let is_done = left.is_empty() && revision.is_none_or(|it| self.have_drives_learnt(it));
+        Ok(if is_done { Response::Done } else { Response::NotYet })
+    }
+
+    /// Whether a table that is [rebuilt](super::rebuild) from the drives would have this revision. With every drive down
+    /// there is nothing to wait for.
+    fn have_drives_learnt(&self, revision: u64) -> bool {
+        let has_learnt =
+            |target: &&Target| self.fleet.host(target.record.id).applied.is_some_and(|it| it.table >= revision);
+        let (informed, others): (Vec<_>, Vec<_>) =
+            self.fleet.targets.values().filter(|it| !self.is_down(it)).partition(has_learnt);
+        others.iter().all(|it| !informed.is_empty() && !self.fleet.is_up(it))
     }
 
     /// Fails if a holder may yet bring the chain back, by itself or after `catena trust`.
