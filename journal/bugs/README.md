@@ -20,10 +20,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
-| [`catena accept --path` says that nothing below a graft is in doubt](accept-misreads-a-path-below-a-graft.md) | broken promise |
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
-| [Files stay in doubt although every missing drive has returned](doubt-outlasts-the-return-of-every-drive.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
@@ -34,10 +32,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: an exit amid writing threads can leave a false report of dropped writes](python-exit-leaves-a-false-report-of-loss.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
-| [`catena restore volume` can restore a volume into a store that is not its own](restore-of-a-volume-uses-the-default-store.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
-| [The status omits files that a restore lost before the upgrade was finalised](status-omits-a-restore-before-finalising.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
 | [Files give `EIO` after two drives have lost writes, although the third has them all](two-old-copies-put-a-current-one-in-doubt.md) | broken promise |
 | [Filling uneven drives through a meta restart can drop accepted writes](uneven-drives-drop-an-accepted-write.md) | broken promise |
@@ -76,7 +72,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
 | [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
-| [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
@@ -292,6 +287,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Bytes that `pread` had just returned lay past the end of the file](bytes-just-read-lay-past-the-end.md) | wrong answer |
 | [Another host's `chmod` removed a bind mount that covered the file](chmod-removed-a-bind-mount.md) | wrong answer |
 | [A host's record that a chunk is not in doubt outlives a restore](cleared-chain-outlives-a-restore.md) | wrong answer |
+| [After `catena accept --all`, a closed file that lacks bytes can be renamed with no error](closed-file-with-lost-bytes-can-be-published.md) | wrong answer |
 | [`copy_file_range` copied part of one write](copy-had-part-of-a-write.md) | wrong answer |
 | [One create was applied twice](create-is-applied-twice.md) | wrong answer |
 | [A dead heir's unfinished write replaced an absentee's merged one](dead-heirs-write-replaced-a-merged-one.md) | wrong answer |
@@ -388,6 +384,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An heir that had yet to be compared replaced an absentee's merged write](uncompared-heir-replaced-a-merged-write.md) | wrong answer |
 | [An unreadable block was read as zeros, if its data had their checksum](unreadable-block-was-read-as-zeros.md) | wrong answer |
 | [One misdirected write in an index gave old bytes](unverified-index-pages-were-believed.md) | wrong answer |
+| [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
 | [An inspected caller's `RWF_NOAPPEND` write was appended if its thread kept waking](waking-thread-passed-for-an-appender.md) | wrong answer |
 | [An asynchronous write that a truncate had overtaken lay past the end of the file](write-beside-a-truncate-lay-past-the-end.md) | wrong answer |
 | [A write lands after a restore has surveyed the chunks](write-lands-after-a-restores-survey.md) | wrong answer |
@@ -553,6 +550,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A killed supervisor failed every job on its host](killed-supervisor-failed-its-hosts-jobs.md) | crash |
 | [A supervisor that was killed during `catena remount` ended the mount](supervisor-killed-in-a-handover-ended-the-mount.md) | crash |
 | [A supervisor that was killed while it restarted a serving process ended the mount](supervisor-killed-in-a-restart-ended-the-mount.md) | crash |
+| [A table that is lost just after `catena abandon` is restored with the chains awaited again](abandon-returns-before-the-drives-know.md) | broken promise |
+| [`catena accept --path` says that nothing below a graft is in doubt](accept-misreads-a-path-below-a-graft.md) | broken promise |
 | [An asynchronous overwrite gives `EINTR` after a remount](asynchronous-overwrite-is-refused-after-a-remount.md) | broken promise |
 | [A backup replaces the symbolic link or FIFO that it is sent to](backup-replaces-a-link.md) | broken promise |
 | [A bad sector ended a drive's log, and the server said nothing](bad-sector-ended-the-log-in-silence.md) | broken promise |
@@ -577,6 +576,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A direct append through io_uring was refused if its process also used `io_submit`](direct-ring-append-was-refused.md) | broken promise |
 | [`catena doctor` passes revoked credentials](doctor-passes-revoked-credentials.md) | broken promise |
 | [`..` gave `ESTALE` while another host kept moving the directory](dot-dot-failed-beside-moves.md) | broken promise |
+| [Files stay in doubt although every missing drive has returned](doubt-outlasts-the-return-of-every-drive.md) | broken promise |
 | [Writers of a volume that was down stopped large writes to the others](down-volume-held-the-memory-for-writes.md) | broken promise |
 | [A drain counts dead drives as failure domains](drain-counts-dead-drives.md) | broken promise |
 | [A corrupt staged write is dropped with no alert](dropped-orphan-raises-no-alert.md) | broken promise |
@@ -650,6 +650,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A reorder could fail a write that was to be relayed](reorder-could-fail-a-relayed-write.md) | broken promise |
 | [A second restore from one backup puts unchanged files in doubt](repeated-restore-puts-unchanged-files-in-doubt.md) | broken promise |
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |
+| [`catena restore volume` can restore a volume into a store that is not its own](restore-of-a-volume-uses-the-default-store.md) | broken promise |
 | [A restore did not list files that were already in doubt](restore-omitted-files-already-in-doubt.md) | broken promise |
 | [A drive that has been resynced still counts as an old copy](resynced-drive-still-counts-as-an-old-copy.md) | broken promise |
 | [An ordinary append through io_uring was refused](ring-append-was-refused.md) | broken promise |
@@ -671,6 +672,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A meta leader that stalled for a second began the wait for a dead host again](stalled-leader-restarted-every-silence.md) | broken promise |
 | [The status is healthy with a dead etcd member](status-misses-a-dead-etcd-member.md) | broken promise |
 | [The status is healthy with all of a chain's copies in one failure domain](status-misses-copies-in-one-domain.md) | broken promise |
+| [The status omits files that a restore lost before the upgrade was finalised](status-omits-a-restore-before-finalising.md) | broken promise |
+| [The status says `healthy` after `catena abandon` or `catena accept`, although files give `EIO`](status-omits-accepted-losses.md) | broken promise |
 | [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
 | [After an upgrade or a crash, asynchronous overwrites kept giving `EINTR`](successor-refused-overwrites.md) | broken promise |
 | [`restore table` undoes `abandon` and `drain`](table-restore-undoes-abandon-and-drain.md) | broken promise |

@@ -1,15 +1,17 @@
 # Files stay in doubt although every missing drive has returned
 
-**Status:** open. **Kind:** broken promise. **Area:** drives and chains.
+**Status:** fixed. **Kind:** broken promise. **Area:** drives and chains.
 
 **How it showed.** Two servers went down, and `catena trust --accept-data-loss` brought their chains back from an older copy. Both returned with their drives, three seconds apart.
 Every chain got all its copies, but the files still gave `EIO` two minutes later. It depends on timing. 0.2.0 has the bug too.
 
 **Found by.** The test that plays the operator, in 2 of 24 seeds.
 
-**Cause.** By reading: after a reboot, a rollback is undone only once all its missing copies have been merged (`count_merges` in `manager/src/planner/rollbacks.rs`).
-The chain takes writes again after the first. The second then has nothing newer, so it is refilled and never counts as merged (`evaluate_return` in `absentees.rs`). The chain lacks nothing, so `catena accept` should give the right bytes.
+**Cause.** After a reboot, a rollback is undone only once all its missing copies have been merged (`count_merges` in `manager/src/planner/rollbacks.rs`).
+The chain takes writes again after the first. The second then has nothing newer, so it is refilled, and it never counted as merged.
 
-**Fix.** None has been built. An absentee that returns with nothing that the members lack could count as merged.
+**Fix.** The last missing copy counts as merged if it reports no version that the members lacked when the chain resumed.
 
-**Test.** None that fails every time. Seeds 14 and 22 of `testing/regressions/test_random_operator.py` have shown it.
+**Cost.** None. A drive that has ever been found to be an old copy does not count, because its list of staged versions proves nothing. Its files need `catena accept`.
+
+**Test.** `test_a_doubt_ends_if_the_last_rebooted_drive_returns_after_the_chain_was_written` in `testing/regressions/test_ends_of_doubts.py`.

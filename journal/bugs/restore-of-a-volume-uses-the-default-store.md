@@ -1,13 +1,15 @@
 # `catena restore volume` can restore a volume into a store that is not its own
 
-**Status:** open. **Kind:** broken promise. **Area:** metadata and backups.
+**Status:** fixed. **Kind:** broken promise. **Area:** metadata and backups.
 
 **How it showed.** In one run, `--volume 1` without `--store` restored into the store at the top of `catena.toml`. The volume's own store was then refused.
 
 **Found by.** An independent test of the operator's tools, on a lab.
 
-**Cause.** Not traced. A restore may rightly go to a new store, and the command does not say which one it has assumed.
+**Cause.** The `store` above the file's sections was the default of every command's `--store` (`catena/src/settings/mod.rs`). A restore took it for any volume, and even if `[meta]` or `[manager]` named another.
 
-**Fix.** None yet.
+**Fix.** A restore takes the store that the file gives to its nodes. If the file's meta server serves another volume, the command changes nothing and asks for `--store`.
 
-**Test.** None has been written, and the run has not been repeated.
+**Cost.** That flag is needed even if the two volumes share a store.
+
+**Test.** `test_a_restore_takes_from_the_configuration_only_its_own_volumes_store` in `testing/regressions/test_recovery_commands.py`.

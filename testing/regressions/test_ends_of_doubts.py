@@ -1,6 +1,7 @@
 """A doubt ends only when the bytes are replaced, that file is accepted, or enough members have merged."""
 
 import os
+import shutil
 import time
 
 import pytest
@@ -24,6 +25,7 @@ from harness.older_copies import (
     is_io_error,
     lose,
     lose_for_a_while,
+    write_beside,
 )
 
 OLD, NEW = b"A" * 4096, b"N" * 4096
@@ -121,3 +123,18 @@ def test_accepting_a_restored_copy_leaves_its_original_in_doubt(lab: Lab, copied
     assert is_io_error(attempt(read_file, lab.path(1, "corpus/file"), CHUNK))
     lab.admin("accept", "--path", "/scratch", check=False)
     expect_error(lab.path(1, "corpus/file"), CHUNK)
+
+
+def test_a_doubt_ends_if_the_last_rebooted_drive_returns_after_the_chain_was_written(lab: Lab) -> None:
+    lab.up(cache_mib=0)
+    here, there = lab.paths("file")
+    write_file(here, OLD)
+    lose_for_a_while(lab, lambda: write_file(here, NEW, 0))
+    for server in OTHERS:
+        shutil.rmtree(lab.directory / "run" / f"{server}.memory")
+    lab.do("start", OTHERS[0])
+    write_beside(lab, "file")
+    expect_error(there)
+    lab.do("start", OTHERS[1])
+    assert lab.becomes_healthy()
+    expect(eventually(lambda: attempt(read_file, there) == NEW), "the file is still in doubt")

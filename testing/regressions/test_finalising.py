@@ -11,7 +11,6 @@ from harness import (
     attempt,
     eventually,
     expect,
-    known_issue,
     read_file,
     wait_until,
     write_file,
@@ -62,7 +61,6 @@ def test_shared_memory_from_before_finalising_reports_its_updaters_death(lab: La
     expect(is_eio(outcome), f"the next updater's lock gives {outcome}")
 
 
-@known_issue("status-omits-a-restore-before-finalising")
 def test_the_status_reports_a_file_that_a_restore_lost_before_finalising(lab: Lab) -> None:
     start_unfinalised(lab)
     backup, store = lab.scratch / "backup", lab.flag("meta-0", "--store")

@@ -14,6 +14,7 @@ from harness import (
     attempt,
     eventually,
     expect,
+    freeze,
     in_process,
     in_thread,
     known_issue,
@@ -31,7 +32,7 @@ AT_EMPTY_PATH = 0x1000
 def spawn_meta(lab: Lab, volume: int) -> Command:
     """Starts the meta server of a new volume, and waits until it leads."""
     cluster = ["--managers", lab.flag("meta-0", "--managers"), "--credentials", lab.credentials("server")]
-    place = ["--listen", "127.0.0.1:7011", "--store", lab.scratch / "store"]
+    place = ["--listen", f"127.0.0.1:{7010 + volume}", "--store", lab.scratch / f"store-{volume}"]
     meta = lab.spawn(lab.binary, "meta", "--volume", volume, *place, *cluster)
     wait_until(
         lambda: {0, volume} <= {it["volume"] for it in lab.status()["metas"] if it["term"]},
@@ -74,6 +75,22 @@ def test_only_one_of_two_simultaneous_grafts_of_a_volume_succeeds(lab: Lab) -> N
         lab.spawn(lab.binary, "graft", lab.directory, "--volume=2", f"--at=/{it}/new") for it in parents
     ]
     outcomes = [graft.result() for graft in grafts]
+    expect([it.status for it in outcomes].count(0) == 1, f"the grafts give {outcomes}")
+
+
+def test_a_graft_that_was_frozen_until_another_had_succeeded_fails(lab: Lab) -> None:
+    lab.up(mounts=1)
+    middle = spawn_meta(lab, 1)
+    spawn_meta(lab, 2)
+    lab.admin("graft", "--volume", 1, "--at", "/teams")
+    freeze(middle.pid)  # The command stops there, when it has learnt that volume 0 has no such graft.
+    frozen = lab.spawn(lab.binary, "graft", lab.directory, "--volume=2", "--at=/teams/new")
+    time.sleep(0.7)
+    freeze(frozen.pid)
+    middle.kill(signal.SIGCONT)
+    other = lab.admin("graft", "--volume", 2, "--at", "/new", check=False)
+    frozen.kill(signal.SIGCONT)
+    outcomes = [frozen.result(), other]
     expect([it.status for it in outcomes].count(0) == 1, f"the grafts give {outcomes}")
 
 

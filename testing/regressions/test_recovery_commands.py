@@ -195,3 +195,20 @@ def test_a_backup_to_a_symbolic_link_reaches_its_target_or_fails(lab: Lab) -> No
     (link := lab.scratch / "link").symlink_to(target)
     status = lab.admin("backup", "--to", link, check=False).status
     expect(status != 0 or target.read_bytes() != b"older", "the target still has the older backup")
+
+
+def test_a_restore_takes_from_the_configuration_only_its_own_volumes_store(lab: Lab) -> None:
+    lab.up("--volumes=2", mounts=1)
+    write_file(lab.path(0, "volume-1/file"), b"data")
+    back_up(lab)
+    store, other, settings = lab.flag("meta-1", "--store"), lab.scratch / "other", lab.scratch / "catena.toml"
+    lab.kill("meta-1")
+    words = ["restore volume", "--config", settings, "--volume=1", "--replace"]
+    words += ["--from", lab.scratch / "backup"]
+    settings.write_text(top := f'store = "{other}"\n')
+    expect(lab.admin(*words, check=False).status != 0, "volume 1 has gone into the store of volume 0")
+    settings.write_text(f'{top}[meta]\nvolume = 1\nstore = "{store}"\n')
+    lab.admin(*words)
+    expect(not other.exists(), "the store of [meta] was passed over")
+    lab.do("start", "meta-1")
+    expect_contents(lab.path(0, "volume-1/file"), b"data")

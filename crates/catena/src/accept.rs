@@ -1,6 +1,6 @@
 //! `catena accept`: lets files that are in doubt be used as they are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -10,8 +10,9 @@ use catena_types::{Epoch, InodeId};
 use catena_wire::meta::{MAX_PAGE_ITEMS, Request, SNAPSHOTS_DIRECTORY, VolumeId};
 use serde_json::json;
 
-use crate::cluster::{Address, Cluster, TIMEOUT};
+use crate::cluster::{Address, Cluster, TIMEOUT, volumes};
 use crate::fsck;
+use crate::graft::grafts_in;
 use crate::status::render::list;
 use crate::terminal::{Output, plural, printable};
 
@@ -19,7 +20,8 @@ use crate::terminal::{Output, plural, printable};
 pub struct Options {
     #[command(flatten)]
     address: Address,
-    /// Accept this file, or the files below this directory. Give the path as `catena fsck` prints it. May be repeated
+    /// Accept this file, or the files below this directory. Give the path from the root of the file system, or as
+    /// `catena fsck` prints it. May be repeated
     #[arg(long, value_name = "PATH", conflicts_with = "all")]
     path: Vec<PathBuf>,
     /// Accept every file that is in doubt
@@ -38,7 +40,15 @@ pub fn run(options: &Options) -> Result<()> {
         plural(report.unchecked.len() as u64, "chain")
     );
     let mut files = Vec::from_iter(report.findings.iter().filter(|finding| finding.flaw == Flaw::InDoubt));
-    let named = Vec::from_iter(options.path.iter().map(|path| as_listed(path, &files)));
+    let grafts = if options.path.is_empty() { Grafts::default() } else { Grafts::above(&cluster, &files)? };
+    let is_below =
+        |file: &Finding, directory: &Path| paths(file).any(|path| grafts.is_below(path, directory));
+    // The list escapes some bytes. A path that matches nothing in that form is taken for a file's real name.
+    let as_listed = |path: &PathBuf| match files.iter().any(|file| is_below(file, path)) {
+        true => path.clone(),
+        false => VolumeId(0).list_path(path.as_os_str().as_encoded_bytes()).into(),
+    };
+    let named = Vec::from_iter(options.path.iter().map(as_listed));
     if let Some(path) = named.iter().find(|path| !files.iter().any(|file| is_below(file, path))) {
         bail!(
             "nothing was changed: no file at or below {} is in doubt. `catena accept` lists those that are",
@@ -46,7 +56,7 @@ pub fn run(options: &Options) -> Result<()> {
         );
     }
     files.retain(|file| options.path.is_empty() || named.iter().any(|path| is_below(file, path)));
-    let is_named = |path: &&String| named.iter().any(|named| Path::new(path).starts_with(named));
+    let is_named = |path: &&String| named.iter().any(|named| grafts.is_below(path, named));
     let unnamed = files.iter().flat_map(|file| paths(file)).filter(|path| is_live(path) && !is_named(path));
     let unnamed = Vec::from_iter(unnamed.map(|path| printable(path).to_string()));
     ensure!(
@@ -59,6 +69,8 @@ pub fn run(options: &Options) -> Result<()> {
         // Their doubts end too, and meta must tell their writers.
         let missing = report.findings.iter().filter(|finding| options.all && finding.flaw == Flaw::Missing);
         let accepted = Vec::from_iter(files.iter().copied().chain(missing));
+        let inodes = BTreeSet::from_iter(accepted.iter().map(|file| file.inode));
+        fsck::record_losses(&cluster, &report, |inode| inodes.contains(&inode))?;
         accept(&cluster, &report.doubts_noticed, &accepted, options.all)?;
     }
     let status = cluster.status().unwrap_or_default();
@@ -82,17 +94,29 @@ pub fn run(options: &Options) -> Result<()> {
     Ok(())
 }
 
-/// The list escapes some bytes. A path that matches nothing in that form is taken for a file's real name.
-fn as_listed(path: &Path, files: &[&Finding]) -> PathBuf {
-    if files.iter().any(|file| is_below(file, path)) {
-        path.into()
-    } else {
-        VolumeId(0).list_path(path.as_os_str().as_encoded_bytes()).into()
-    }
-}
+/// The root of each grafted volume, and its place in another volume, both as a list of files has them.
+#[derive(Default)]
+struct Grafts(Vec<(String, String)>);
 
-fn is_below(file: &Finding, directory: &Path) -> bool {
-    paths(file).any(|path| Path::new(path).starts_with(directory))
+impl Grafts {
+    /// Asks the volumes through which a path to one of these files may lead.
+    fn above(cluster: &Cluster, files: &[&Finding]) -> Result<Self> {
+        let highest = files.iter().map(|file| u32::from(VolumeId::of(file.inode).0)).max();
+        let (status, mut all) = (cluster.status()?, Vec::new());
+        for around in volumes(&status)?.into_iter().filter(|&it| Some(it) < highest) {
+            for (volume, path) in grafts_in(cluster, &status, around)? {
+                all.push((volume.list_path(b"/"), VolumeId(around as u16).list_path(&path)));
+            }
+        }
+        Ok(Self(all))
+    }
+
+    fn is_below(&self, path: &str, directory: &Path) -> bool {
+        let from_above =
+            |(root, place): &(String, String)| Some(format!("{place}/{}", path.strip_prefix(root)?));
+        Path::new(path).starts_with(directory)
+            || self.0.iter().filter_map(from_above).any(|path| self.is_below(&path, directory))
+    }
 }
 
 fn paths(file: &Finding) -> impl Iterator<Item = &String> {

@@ -1,12 +1,14 @@
 //! `catena fsck`: runs the [check](catena_meta::check), and explains its findings.
 
+use std::time::Instant;
+
 use anyhow::{Context, Result, ensure};
 use catena_chunk_client::{ChunkClient, Deadline};
 use catena_meta::check::{Check, Depth, Finding, Flaw, Report};
 use catena_meta::restore::Image;
-use catena_types::CHUNK_BYTES;
+use catena_types::{CHUNK_BYTES, InodeId};
 use catena_wire::manager::Status;
-use catena_wire::meta::VolumeId;
+use catena_wire::meta::{MAX_PAGE_ITEMS, Request, VolumeId};
 
 use crate::backup::{read_log, read_table};
 use crate::cluster::{Address, Cluster, TIMEOUT};
@@ -32,6 +34,9 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<()> {
     let cluster = options.address.connect()?;
     let report = check(&options.address, &cluster, if options.data { Depth::Data } else { Depth::Indexes })?;
+    if let Err(error) = record_losses(&cluster, &report, |_| false) {
+        eprintln!("`catena status` may not agree with these findings: {error:#}");
+    }
     // The status only supplies the drives' names, so the findings are printed even without it.
     let status = cluster.status().unwrap_or_default();
     options.output.report(&report, render(&report, &status, options.data))?;
@@ -60,6 +65,33 @@ pub fn check(address: &Address, cluster: &Cluster, depth: Depth) -> Result<Repor
     let report = check.run()?;
     step.end();
     Ok(report)
+}
+
+/// Tells the volumes which of their chunks are missing, so that the status agrees with the check. A chunk that is in doubt
+/// counts only if its file is being accepted.
+pub fn record_losses(
+    cluster: &Cluster,
+    report: &Report,
+    is_accepted: impl Fn(InodeId) -> bool,
+) -> Result<()> {
+    for (volume, losses) in &report.losses {
+        let accepted = losses.in_doubt.iter().filter(|(chunk, _)| is_accepted(chunk.inode));
+        let rows = Vec::from_iter(
+            accepted.map(|(&chunk, &lost)| (chunk, Some(lost))).chain(losses.changes.iter().copied()),
+        );
+        for page in rows.chunks(MAX_PAGE_ITEMS) {
+            let send = || -> Result<_> {
+                let meta = cluster.meta(&cluster.status()?, volume.0.into())?;
+                Ok(meta.call_blocking(
+                    &Request::RecordLosses(page.into()),
+                    TIMEOUT,
+                    Instant::now() + TIMEOUT,
+                )??)
+            };
+            send().with_context(|| format!("cannot record the lost chunks of volume {}", volume.0))?;
+        }
+    }
+    Ok(())
 }
 
 fn render(report: &Report, status: &Status, read_data: bool) -> String {

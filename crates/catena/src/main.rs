@@ -242,7 +242,7 @@ fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
         Command::Accept(options) => accept::run(&options),
         Command::Trust(options) => trust::run(&options),
         Command::Backup(options) => backup::run(&options),
-        Command::Restore(command) => backup::restore::run(command),
+        Command::Restore(command) => backup::restore::run(command, settings),
         Command::Upgrade(command) => upgrade::run(&command),
         Command::Storage(config) => catena_storage::run(config),
         Command::Manager(config) => {

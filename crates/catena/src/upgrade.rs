@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use catena_lab::poll;
-use catena_wire::manager::Admin;
+use catena_meta::check::Depth;
+use catena_types::{Era, Feature};
+use catena_wire::manager::{Admin, Request, Response};
 use catena_wire::upgrade::{NodeKind, RELEASE_REPORT_LIFETIME, Releases};
 use serde_json::json;
 
 use crate::cluster::{Address, Cluster};
+use crate::fsck;
 use crate::terminal::{Output, Step, plural, table};
 
 /// How long the meta leaders may take to learn of a new level.
@@ -34,7 +37,7 @@ pub struct Options {
 pub fn run(command: &Command) -> Result<()> {
     match command {
         Command::Status(options) => list(&options.address.connect()?, options.output),
-        Command::Finalise(options) => finalise(&options.address.connect()?, options.output),
+        Command::Finalise(options) => finalise(&options.address, options.output),
     }
 }
 
@@ -48,7 +51,8 @@ fn list(cluster: &Cluster, output: Output) -> Result<()> {
     output.report(&releases, format!("{}\n\n{nodes}", describe(&releases).join("\n")))
 }
 
-fn finalise(cluster: &Cluster, output: Output) -> Result<()> {
+fn finalise(address: &Address, output: Output) -> Result<()> {
+    let cluster = &address.connect()?;
     let step = Step::begin("Checking every node's release");
     let releases = settled_releases(cluster)?;
     let (before, level) = (releases.format_level, releases.newest_level());
@@ -62,6 +66,12 @@ fn finalise(cluster: &Cluster, output: Output) -> Result<()> {
         "the cluster is at format level {level}, but some volume does not use it yet; check its meta servers"
     );
     step.end();
+    if level.allows(Feature::RestoreRecords)
+        && !before.allows(Feature::RestoreRecords)
+        && let Err(error) = record_losses_of_restores(address, cluster)
+    {
+        eprintln!("Run `catena fsck`, or the status may omit files that a restore has lost: {error:#}");
+    }
     let text = if level == before {
         format!(
             "Nothing to finalise: the cluster is at format level {level}, the highest that its servers know."
@@ -72,6 +82,21 @@ fn finalise(cluster: &Cluster, output: Output) -> Result<()> {
         )
     };
     output.report(&json!({ "format_level": level, "was": before }), text)
+}
+
+/// A restore at a lower level could not record which chunks it found lost.
+fn record_losses_of_restores(address: &Address, cluster: &Cluster) -> Result<()> {
+    for volume in cluster.status()?.recorded_volumes {
+        if let Response::Volume(Some(lineage)) = cluster.ask(&Request::Volume(volume))?
+            && Era::of_revision(lineage.revision) > Era::default()
+        {
+            let report = fsck::check(address, cluster, Depth::Indexes)?;
+            fsck::record_losses(cluster, &report, |_| false)?;
+            ensure!(report.unchecked.is_empty(), "some chains did not answer");
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// The manager lists a client for a few seconds after its last report, so this waits for those that have just been

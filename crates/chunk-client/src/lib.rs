@@ -243,6 +243,11 @@ impl ChunkClient {
         self.0.table.chain(id)
     }
 
+    /// The chains that the operator has declared lost, in order.
+    pub fn abandoned_chains(&self) -> Vec<ChainId> {
+        self.0.table.view().abandoned.iter().copied().collect()
+    }
+
     /// Chains are numbered from zero up to this.
     pub fn chain_count(&self) -> u32 {
         self.0.table.view().chain_count()

@@ -7,7 +7,7 @@
 //! After a large failure the deltas of thousands of clients queue at the manager. So a call that is stuck does
 //! not wait for them: the manager is asked for that one chain.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -47,6 +47,7 @@ pub struct View {
     /// The version of each chain that has ever been rolled back.
     pub rolled_back: BTreeMap<ChainId, ChainVersion>,
     pub rollbacks_seen: u64,
+    pub abandoned: BTreeSet<ChainId>,
     pub avoid: HashSet<TargetId>,
     pub slow: HashSet<TargetId>,
     pub full_chains: HashSet<ChainId>,
@@ -92,6 +93,7 @@ impl View {
         if let Some(rollback) = row.version().last_rollback() {
             self.rollbacks_seen += u64::from(self.rolled_back.insert(id, row.version()) < Some(rollback));
         }
+        self.abandoned.extend(row.is_abandoned().then_some(id));
         let replaced = self.chains.replace(id, row);
         if let Some(replaced) = &replaced {
             *self.by_copies.entry(replaced.copies()).or_default() -= 1;

@@ -153,6 +153,7 @@ impl Leadership {
             () = term.run() => false,
             () = self.watch_usage(&term) => false,
             never = crate::room_claims::renew_for_ever(&term, self.chunks.manager()) => match never {},
+            never = crate::abandoned_files::watch_for_ever(&term) => match never {},
             () = crate::rollbacks::follow(&term, self.settings.volume) => false,
             () = term.until_contradicted() => true,
             outcome = watch_fleet(&term, &lineage_guard, may_give_way) => {
@@ -341,6 +342,7 @@ impl Handler<Meta> for Leadership {
                 | Request::KeepForBackup { .. }
                 | Request::FinishRestore
                 | Request::Grafts
+                | Request::RecordLosses(_)
                 | Request::Accept { .. }
                 | Request::AwaitedWitnesses { .. }
                 | Request::Layout(_)

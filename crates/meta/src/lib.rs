@@ -12,6 +12,7 @@
 //! - `worker` and `collector` carry out the volume's decisions on the chains.
 //! - `relay` passes on the writes of hosts that cannot reach the chains.
 
+mod abandoned_files;
 pub mod check;
 mod collection_failures;
 mod collector;

@@ -66,6 +66,11 @@ impl Row {
         }
     }
 
+    /// Whether the operator has declared the chain lost.
+    pub fn is_abandoned(&self) -> bool {
+        matches!(&self.0, Form::Whole(chain) if chain.abandoned)
+    }
+
     /// How many members the chain has.
     pub fn copies(&self) -> usize {
         match &self.0 {

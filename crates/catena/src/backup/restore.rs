@@ -13,6 +13,7 @@ use serde_json::json;
 
 use super::file::{self, Part};
 use crate::cluster::{ATTEMPT_TIMEOUT, Address, TIMEOUT};
+use crate::settings::Settings;
 use crate::terminal::{Output, Step, plural, say};
 
 #[derive(clap::Subcommand)]
@@ -41,9 +42,9 @@ pub enum Command {
         /// Start the volume again with no files, if it is in no backup
         #[arg(long, conflicts_with = "from")]
         empty: bool,
-        /// The store that its meta servers will use
+        /// The store that its meta servers will use [default: the configuration file's, if its meta server serves this volume]
         #[arg(long, value_name = "URL")]
-        store: Location,
+        store: Option<Location>,
         /// Erase what the store holds of this volume
         #[arg(long)]
         replace: bool,
@@ -64,10 +65,17 @@ pub struct Subject {
     output: Output,
 }
 
-pub fn run(command: Command) -> Result<()> {
+pub fn run(command: Command, settings: &Settings) -> Result<()> {
     match command {
         Command::Table { from, credentials, config, output } => table(&from, &credentials, &config, output),
         Command::Volume { subject, from, store, replace, .. } => {
+            let store = store.or_else(|| settings.store_of_volume(subject.volume)).with_context(|| {
+                format!(
+                    "nothing was changed: {} names no store for volume {}. Add --store with the one that its meta servers use",
+                    settings.path.display(),
+                    subject.volume
+                )
+            })?;
             volume(&subject, from.as_deref(), &store, replace)
         }
         Command::Finish(subject) => finish(&subject),

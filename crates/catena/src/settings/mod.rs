@@ -13,6 +13,7 @@ use std::error::Error as _;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use catena_store::Location;
 use clap::{Arg, ArgAction, Command};
 use toml::Spanned;
 use toml::de::{DeString, DeTable, DeValue};
@@ -113,8 +114,22 @@ impl Settings {
         self.apply_section(command, section).mut_subcommands(|command| self.apply_below(command, section))
     }
 
+    /// The store that the file gives the meta servers of this volume. Another volume's have a file of their own.
+    pub fn store_of_volume(&self, volume: u16) -> Option<Location> {
+        let value = |key| self.values("meta", key)?.first();
+        let served = value("volume").map_or(Some(0), |it| it.parse().ok())?;
+        value("store").filter(|_| served == volume)?.parse().ok()
+    }
+
     fn apply_section(&self, command: Command, section: &str) -> Command {
-        command.mut_args(|flag| match key_of(&flag).and_then(|key| self.values(section, &key)) {
+        let name = command.get_name().to_owned();
+        // A restore must write to the store that its nodes will read. For a volume, that depends on another flag.
+        let values = |key: String| match (section, &*name, &*key) {
+            (ADMIN, "table", "store") => self.values("manager", &key),
+            (ADMIN, "volume", "store") => None,
+            _ => self.values(section, &key),
+        };
+        command.mut_args(|flag| match key_of(&flag).and_then(values) {
             Some(values) => overridable(flag).required(false).default_values(values.to_vec()),
             None => flag,
         })

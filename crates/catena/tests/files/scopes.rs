@@ -328,7 +328,7 @@ fn changes(inode: InodeId) -> Vec<Operation> {
             mode: meta::RenameMode::Replace,
             requester: meta::Requester::ROOT,
         },
-        Operation::Graft { parent, name: b"new".into(), volume: VolumeId(9) },
+        Operation::Graft { parent, name: b"new".into(), volume: VolumeId(9), needs_lock: false },
         Operation::SetAttributes {
             inode,
             changes: meta::AttributeChanges { size: Some(0), ..Default::default() },
@@ -629,7 +629,8 @@ fn a_writer_cannot_graft_a_volume_that_it_may_not_write() {
     let site = Site::up();
     let parent = VolumeId(1).root();
     let graft = |limits: &[&str]| {
-        let operation = Operation::Graft { parent, name: b"theirs".into(), volume: VolumeId(2) };
+        let operation =
+            Operation::Graft { parent, name: b"theirs".into(), volume: VolumeId(2), needs_lock: false };
         site.raw(limits).join(VolumeId(1)).call(operation).err()
     };
     assert_eq!(graft(&["--write=1"]), Some(Error::Forbidden));

@@ -243,7 +243,18 @@ impl Client {
     /// Makes the root of another volume appear under a new name, for good.
     pub fn graft(&self, parent: InodeId, name: &[u8], volume: VolumeId) -> Result<()> {
         let session = self.core.session(VolumeId::of(parent))?;
-        session.call(Operation::Graft { parent, name: name.to_vec(), volume }).map(drop)
+        session.call(Operation::Graft { parent, name: name.to_vec(), volume, needs_lock: false }).map(drop)
+    }
+
+    /// As [`Self::graft`], but fails unless this client still has a lock on the root of the parent's volume.
+    pub fn graft_under_lock(&self, parent: InodeId, name: &[u8], volume: VolumeId) -> Result<()> {
+        let session = self.core.session(VolumeId::of(parent))?;
+        match session.call(Operation::Graft { parent, name: name.to_vec(), volume, needs_lock: true }) {
+            Err(error) if error.is(meta::Error::Revoked) => {
+                Err(Error::io("the lock went to another host while this one was silent"))
+            }
+            outcome => outcome.map(drop),
+        }
     }
 }
 

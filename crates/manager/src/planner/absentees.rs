@@ -163,6 +163,19 @@ impl Planner {
         (is_proven || is_kept).then_some(Diverged)
     }
 
+    /// Whether a holder that has just returned reports only versions that the members had when the chain resumed.
+    pub(super) fn is_known_to_add_nothing(&self, chain: &ChainRecord, absentee: Absentee) -> bool {
+        let Absentee { target, resumed_at, was_holder, stage } = absentee;
+        was_holder
+            && stage == Away
+            && !chain.is_suspect
+            && !absentee.is_former_holder()
+            && self.fleet.targets[&target].record.trusted_from == 0
+            && self.newest_on(target, chain.id).is_some_and(|newest| newest <= resumed_at)
+            && self.skipped_on(chain.id, target).next().is_none()
+            && !self.has_overtaken_writes(chain, target)
+    }
+
     /// Whether an absentee whose newest version is no newer than the chain's may still have an earlier write that the members
     /// lack.
     fn may_have_overtaken_writes(&self, chain: &ChainRecord, absentee: TargetId) -> bool {

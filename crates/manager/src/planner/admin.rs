@@ -53,8 +53,9 @@ impl Planner {
     /// Whether a table that is [rebuilt](super::rebuild) from the drives would have this revision. With every drive down
     /// there is nothing to wait for.
     fn have_drives_learnt(&self, revision: u64) -> bool {
-        let has_learnt =
-            |target: &&Target| self.fleet.host(target.record.id).applied.is_some_and(|it| it.table >= revision);
+        let has_learnt = |target: &&Target| {
+            self.fleet.host(target.record.id).applied.is_some_and(|it| it.table >= revision)
+        };
         let (informed, others): (Vec<_>, Vec<_>) =
             self.fleet.targets.values().filter(|it| !self.is_down(it)).partition(has_learnt);
         others.iter().all(|it| !informed.is_empty() && !self.fleet.is_up(it))

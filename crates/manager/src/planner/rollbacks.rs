@@ -6,7 +6,8 @@
 //! - Rollbacks are never forgotten, because a volume that is restored from a backup must learn of them again.
 //!
 //! A rollback is *undone* when the members that were missing have been merged into the chain: one that has provably lost
-//! nothing, or all of them if there are several. No chunk in doubt can have been patched meanwhile, so the newest version of
+//! nothing, or all of them if there are several. The last need not join if it reports no write that the members lack.
+//! No chunk in doubt can have been patched meanwhile, so the newest version of
 //! each chunk is then the right one, unless it is a write that had been fenced. The copies that have yet to get the merged data are no heirs, so only another rollback
 //! can bring the chain back from them.
 
@@ -281,7 +282,22 @@ impl Planner {
                     entry.has_merged_one = true;
                 }
             }
+            entry.is_undone |= entry.has_merged_one
+                && !entry.missing.is_empty()
+                && entry.missing.iter().all(|&it| self.has_nothing_to_merge(next, it));
         }
+    }
+
+    /// Whether this review has found that a missing copy, which returned after the chain had been written again, has no write
+    /// that the members lack. It is then refilled, and a merge would have changed nothing.
+    fn has_nothing_to_merge(&self, next: &ChainRecord, copy: Membership) -> bool {
+        let mut absentees = self.table[next.id].record.absentees.iter();
+        absentees.find(|it| it.target == copy.target).is_some_and(|&absentee| {
+            !next.has_absentee(copy.target)
+                && self.is_usable(copy.target)
+                && !self.fleet.is_old_copy(copy)
+                && self.is_known_to_add_nothing(next, absentee)
+        })
     }
 }
 

@@ -14,6 +14,7 @@
 mod copies;
 mod doubts;
 mod expected;
+mod losses;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ use serde::Serialize;
 use self::copies::{Inspector, Scan};
 use self::doubts::Contents;
 pub(crate) use self::expected::Expected;
+pub use self::losses::Losses;
 use self::state::{ChunkStatus, VolumeState};
 use crate::restore::Image;
 use crate::worker::in_parallel;
@@ -106,6 +108,8 @@ pub struct Report {
     /// For each volume that has doubts, when it noticed the last one that the check has covered.
     #[serde(skip)]
     pub doubts_noticed: BTreeMap<VolumeId, Epoch>,
+    #[serde(skip)]
+    pub losses: BTreeMap<VolumeId, Losses>,
 }
 
 /// How much of the chains a check looks at.
@@ -143,6 +147,9 @@ struct Results {
     contents: Contents,
     /// The chunks that looked short.
     short: Vec<Suspect>,
+    missing: Vec<Suspect>,
+    /// The volumes that have lost chunks on record.
+    with_losses: BTreeSet<VolumeId>,
 }
 
 impl Check<'_> {
@@ -154,6 +161,7 @@ impl Check<'_> {
             state.flaws().into_iter().for_each(|(flaw, inode)| _ = results.find(flaw, inode));
             let lost = state.tree.chunks_with_lost_bytes();
             lost.into_iter().for_each(|chunk| results.add_chunk(Flaw::Missing, chunk));
+            results.with_losses.extend((!state.tree.lost_chunks.is_empty()).then_some(volume));
             expected.add(&state.tree);
             results.report.inodes += state.tree.inodes.len() as u64;
             results.contents.add(volume, state.tree);
@@ -239,7 +247,9 @@ impl Check<'_> {
         results: &mut Results,
     ) -> Result<()> {
         let short = Vec::from_iter(results.short.extract_if(.., |it| VolumeId::of(it.1.inode) == volume));
-        if [&unseen, &unnamed, &short].iter().all(|it| it.is_empty()) && results.inodes_of(volume).is_empty()
+        if [&unseen, &unnamed, &short].iter().all(|it| it.is_empty())
+            && results.inodes_of(volume).is_empty()
+            && !results.with_losses.contains(&volume)
         {
             return Ok(());
         }
@@ -265,6 +275,9 @@ impl Check<'_> {
         missing.for_each(|suspect| results.add_chunk(Flaw::Missing, suspect));
 
         results.add_paths(volume, &state);
+        let is_complete = self.depth != Depth::ChainsInDoubt && results.report.unchecked.is_empty();
+        let missing = results.missing.extract_if(.., |it| VolumeId::of(it.1.inode) == volume);
+        results.report.losses.insert(volume, Losses::new(&state.tree, missing, is_complete));
         Ok(())
     }
 
@@ -307,6 +320,7 @@ impl Results {
         if flaw <= Flaw::Divergent {
             self.damaged.entry(flaw).or_default().insert(site.chunk);
         }
+        self.missing.extend((flaw == Flaw::Missing).then_some((site.chain, site.chunk)));
         let finding = self.find(flaw, site.chunk.inode);
         finding.chunks += 1;
         finding.example.get_or_insert(site);

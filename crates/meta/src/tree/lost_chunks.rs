@@ -1,11 +1,12 @@
-//! The chunks that a restore found lost. Reads do not need these rows: they let the status tell of the loss until the
+//! The chunks that a restore or a check found lost. Reads do not need these rows: they let the status tell of the loss until the
 //! files have been deleted or replaced.
 
 use std::collections::BTreeMap;
 
 use catena_types::{ChunkId, Feature};
+use catena_wire::meta::LostChunk;
 
-use super::{Change, LostChunk, Totals, Tree, set_counted};
+use super::{Change, Totals, Tree, set_counted};
 
 const REVIEWED_AT_ONCE: usize = 256;
 
@@ -15,11 +16,25 @@ impl Tree {
         while let Some((&chunk, _)) = self.lost_chunks.first_key_value() {
             self.set_lost_chunk(chunk, None);
         }
+        self.rows_for_losses(all)
+            .into_iter()
+            .for_each(|(first, lost)| self.set_lost_chunk(first, Some(lost)));
+    }
+
+    /// One row for each run of these chunks, if the format level allows any.
+    pub fn rows_for_losses(&self, all: &BTreeMap<ChunkId, bool>) -> BTreeMap<ChunkId, LostChunk> {
         let all = Vec::from_iter(all.iter().filter(|_| self.format_level.allows(Feature::RestoreRecords)));
-        for run in all.chunk_by(|one, next| (&ChunkId { index: one.0.index + 1, ..*one.0 }, one.1) == *next) {
+        let runs = all.chunk_by(|one, next| (&ChunkId { index: one.0.index + 1, ..*one.0 }, one.1) == *next);
+        BTreeMap::from_iter(runs.map(|run| {
             let (&first, &is_partial) = run[0];
-            self.set_lost_chunk(first, Some(LostChunk { end: first.index + run.len() as u64, is_partial }));
-        }
+            (first, LostChunk { end: first.index + run.len() as u64, is_partial })
+        }))
+    }
+
+    /// Whether a row says that the chunk lacks bytes which its file's record does not list.
+    pub fn is_missing(&self, chunk: ChunkId) -> bool {
+        let mut rows = self.lost_chunks.range(ChunkId { index: 0, ..chunk }..=chunk);
+        rows.next_back().is_some_and(|(_, lost)| chunk.index < lost.end && !lost.is_partial)
     }
 
     /// Reviews a few rows from `cursor` on, and returns the changes that remove those whose loss no file has any more.
@@ -32,7 +47,7 @@ impl Tree {
         changes
     }
 
-    fn has_loss(&self, ChunkId { inode, generation, index }: ChunkId, lost: LostChunk) -> bool {
+    pub fn has_loss(&self, ChunkId { inode, generation, index }: ChunkId, lost: LostChunk) -> bool {
         if lost.is_partial {
             self.inodes.get(&inode).is_some_and(|file| !file.record.lost().is_empty())
         } else {

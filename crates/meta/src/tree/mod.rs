@@ -27,7 +27,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ChunkId, ClientId, FormatLevel, InodeId, Layout};
-use catena_wire::meta::{Name, Proposal, Quota, Serial, VolumeId};
+use catena_wire::meta::{LostChunk, Name, Proposal, Quota, Serial, VolumeId};
 pub use doubts::{Cause, ChainDoubts, Doubt, Doubts};
 use frozen::FrozenChunks;
 pub use inodes::Inodes;
@@ -101,7 +101,7 @@ pub struct Tree {
     pub replaced: BTreeMap<ChunkId, Replaced>,
     /// With how many backups had been completed by then.
     pub displaced: BTreeMap<Displaced, u64>,
-    /// The first of each run of chunks that a restore found lost, for as long as a file has it.
+    /// The first of each run of chunks that a restore or a check found lost, for as long as a file has it.
     pub lost_chunks: BTreeMap<ChunkId, LostChunk>,
     /// The revision from which on the end of each write epoch has been recorded.
     pub writes_recorded_from: Option<u64>,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Origins};
-use catena_wire::meta::{Kind, Lock, Name, Proposal, Quota, Serial, Timestamp, Unsynced};
+use catena_wire::meta::{Kind, Lock, LostChunk, Name, Proposal, Quota, Serial, Timestamp, Unsynced};
 use serde::{Deserialize, Serialize};
 
 use super::{ChainDoubts, LastWrite, MemberPage, WriteHistory};
@@ -298,15 +298,6 @@ pub struct Displaced {
     pub directory: InodeId,
     /// The name in that directory.
     pub name: Name,
-}
-
-/// Consecutive chunks of one generation that a restore found deleted or cut short.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LostChunk {
-    /// The index after the last chunk.
-    pub end: u64,
-    /// Only their ends are lost, which the file's record says too.
-    pub is_partial: bool,
 }
 
 /// One entry of the log. It sets part of the tree to a value or removes it, whatever was there before.

@@ -433,7 +433,10 @@ impl Volume {
             Operation::Rename { parent, name, new_parent, new_name, mode: how, requester: by } => {
                 self.rename(waiter, (*parent, name), (*new_parent, new_name), *how, by).map(done)
             }
-            Operation::Graft { parent, name, volume } => self.graft(*parent, name, *volume).map(done),
+            Operation::Graft { needs_lock: true, .. } if !self.has_locked_root(waiter.client) => {
+                Err(Error::Revoked.into())
+            }
+            Operation::Graft { parent, name, volume, .. } => self.graft(*parent, name, *volume).map(done),
             Operation::CreateSnapshot { directory, name, requester: by } => {
                 self.create_snapshot(waiter, *directory, name, by).map(done)
             }

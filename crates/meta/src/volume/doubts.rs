@@ -90,14 +90,17 @@ impl Volume {
     }
 
     /// Lets the chunks that these inodes created be used as they are, in spite of the doubts up to `noticed`. A job that
-    /// is still writing such a file may have lost writes, and must learn of that before it publishes the file.
+    /// is still writing such a file may have lost writes, and must learn of that before it publishes the file. So must a job
+    /// that has closed a file whose bytes are missing.
     pub(super) fn accept(&mut self, inodes: Vec<InodeId>, noticed: Epoch, closes_doubts: bool) {
         let noticed = noticed.min(self.tree.doubts.last_noticed());
         let others = self.tree.write_epochs.keys().filter(|_| closes_doubts);
         let written = BTreeSet::from_iter(
             others.chain(&inodes).copied().filter(|&it| self.has_writer_in_doubt(it, noticed)),
         );
-        written.iter().for_each(|&inode| self.report_loss_to_writers(inode));
+        let incomplete =
+            BTreeSet::from_iter(inodes.iter().flat_map(|&it| self.tree.incomplete_files_in_doubt(it)));
+        written.union(&incomplete).for_each(|&inode| self.report_loss_to_writers(inode));
         for inode in inodes.into_iter().chain(written) {
             let mut history = self.tree.write_histories.get(&inode).cloned().unwrap_or_default();
             if history.accepted >= noticed || self.tree.layouts_using(inode).next().is_none() {

@@ -38,6 +38,12 @@ impl Tree {
             .filter(|&(chain, chunk)| matches!(self.verdict(chain, chunk), Verdict::InDoubt { .. }))
             .collect()
     }
+
+    /// The live files that lack a chunk of this creator, or its end, and that only a doubt keeps from being published.
+    pub(super) fn incomplete_files_in_doubt(&self, creator: InodeId) -> impl Iterator<Item = InodeId> {
+        let files = self.files_using(creator).map(|(file, _)| file).filter(|_| !self.lost_chunks.is_empty());
+        files.filter(|&file| self.concerned_chunks(file).iter().any(|&(_, chunk)| self.is_missing(chunk)))
+    }
 }
 
 impl Volume {

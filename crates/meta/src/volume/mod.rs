@@ -29,7 +29,7 @@
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
-//! | Chunks that may hold old bytes | `write_history`, `doubts` | `DoubtState` |
+//! | Chunks that are lost, or may hold old bytes | `write_history`, `doubts`, `lost_files` | `DoubtState` |
 
 mod access;
 mod appends;
@@ -53,6 +53,7 @@ mod locked_mappings;
 mod locks;
 mod long_writes;
 mod losses_below;
+mod lost_files;
 mod namespace;
 mod preallocations;
 mod proposals;
@@ -242,6 +243,8 @@ pub struct Volume {
     deletion: Option<Deletion>,
     scheduler: Scheduler,
     doubt_state: doubts::DoubtState,
+    /// The last search found a file with data on an abandoned chain.
+    has_abandoned_files: bool,
     /// The large layout that was granted last, as it was sent, unless any layout has changed since.
     last_layout_sent: RefCell<Option<(InodeId, Layout)>>,
     pub on_progress: OnProgress,
@@ -287,6 +290,7 @@ impl Volume {
             deletion: None,
             scheduler: Scheduler::default(),
             doubt_state: Default::default(),
+            has_abandoned_files: false,
             last_layout_sent: RefCell::default(),
             on_progress: OnProgress(Box::new(|| ())),
         };
@@ -343,6 +347,10 @@ impl Volume {
             Request::Judge(query) => self.reply_when_durable(ticket, self.judge(query).map(Reply::Verdict)),
             Request::Accept { inodes, noticed, closes_doubts } => {
                 self.accept(inodes, noticed, closes_doubts);
+                self.reply_when_durable(ticket, Ok(Reply::Done));
+            }
+            Request::RecordLosses(rows) => {
+                self.record_losses(rows);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
             // `Leadership` answers these before they reach the volume.

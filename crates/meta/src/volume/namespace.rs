@@ -287,6 +287,10 @@ impl Volume {
         Ok(())
     }
 
+    pub(super) fn has_locked_root(&self, client: ClientId) -> bool {
+        self.tree.locks(self.settings.volume.root()).iter().any(|held| held.client == client)
+    }
+
     pub(super) fn graft(&mut self, parent: InodeId, name: &[u8], volume: VolumeId) -> Attempt {
         self.tree.check_vacant((parent, name))?;
         // A volume is grafted only into a volume with a lower number, so grafts cannot form a cycle.

@@ -153,7 +153,7 @@ impl Volume {
             is_restoring: self.tree.spared_below > 0,
             retained_bytes: totals.retained_bytes,
             max_chunk_bytes: self.max_chunk_bytes(),
-            has_lost_files: !self.tree.lost_chunks.is_empty(),
+            has_lost_files: self.has_lost_files(),
             chains_in_doubt: self.tree.doubts.count(),
         }
     }

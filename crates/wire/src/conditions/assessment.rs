@@ -53,7 +53,7 @@ impl Status {
             (corrupt > 0, "blocks_lost", Health::DataLost, "some blocks have no good copy: `catena fsck --data` names their files".into()),
             (rolled_back > 0, "writes_lost", Health::DataLost, format!("some chains have lost writes ({rolled_back} of {total})")),
             (has_doubts, "files_in_doubt", Health::DataLost, "some files may hold old bytes, and give EIO: `catena accept` lists them".into()),
-            (has_lost_files, "files_lost", Health::DataLost, "a restore found files with lost bytes, which give EIO: delete or replace those that `catena fsck` lists".into()),
+            (has_lost_files, "files_lost", Health::DataLost, "some files have lost bytes, which give EIO: delete or replace those that `catena fsck` lists".into()),
             (read_only > 0, "chains_read_only", Health::ReadOnly, format!("some chains take no writes ({read_only} of {total})")),
             (degraded > 0, "chains_degraded", Health::Degraded, format!("some chains are short of copies ({degraded} of {total})")),
             (out > 0, "drives_out", Health::Warning, format!("some drives are down or have failed ({out} of {})", self.targets().count())),

@@ -51,3 +51,12 @@ impl Verdict {
         written < before && !(is_append_only && stored >= length)
     }
 }
+
+/// Consecutive chunks of one generation that were found missing or cut short. This type is also stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostChunk {
+    /// The index after the last chunk.
+    pub end: u64,
+    /// Only their ends are lost, which the file's record says too.
+    pub is_partial: bool,
+}

@@ -211,6 +211,9 @@ pub enum Request {
     },
     /// Asks which volumes are grafted in this one. Admins only. Answered by `Grafts`.
     Grafts,
+    /// Adds or removes records of lost chunks, each named by its first chunk. Admins only. Answered by `Done`. Sent only
+    /// from format level 6.
+    RecordLosses(Vec<(ChunkId, Option<LostChunk>)>),
 }
 
 /// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy
@@ -467,6 +470,10 @@ pub enum Operation {
         name: Name,
         /// The volume to attach.
         volume: VolumeId,
+        /// Fail with [`Error::Revoked`] unless the caller still has a lock on the root of the parent's volume. Since protocol
+        /// version 10.
+        #[serde(default)]
+        needs_lock: bool,
     },
     /// Changes an inode's attributes. Answered with [`Reply::InodeInfo`], as for [`Want::Status`]. A change of size or
     /// of modification time recalls every lease mode; any other change recalls names leases.

@@ -82,7 +82,7 @@ pub struct Usage {
     /// The chains on which files of the volume may be in doubt, counted once for each rollback or restore.
     #[serde(default)]
     pub chains_in_doubt: u64,
-    /// It still has a file in which a restore found bytes lost.
+    /// It still has a file that is known to lack bytes.
     #[serde(default)]
     pub has_lost_files: bool,
 }

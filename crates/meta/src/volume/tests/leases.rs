@@ -598,3 +598,13 @@ fn a_search_for_a_deadlock_reads_only_so_many_locks() {
     assert_eq!(close_ring_of_waits(10, 16_000), Some(Err(Error::Deadlock)));
     assert_eq!(close_ring_of_waits(20, 16_000), None);
 }
+
+#[test]
+fn a_graft_that_needs_a_lock_is_made_only_for_the_holder() {
+    let mut rig = Rig::new();
+    let graft =
+        || Operation::Graft { parent: ROOT, name: "data".into(), volume: VolumeId(2), needs_lock: true };
+    rig.call(B, lock(ROOT, LockKind::Write, (2, 2), false)).unwrap();
+    assert_eq!(rig.call(A, graft()), Err(Error::Revoked));
+    rig.call(B, graft()).unwrap();
+}

@@ -204,7 +204,12 @@ fn extended_attributes_obey_their_flags_and_limits() {
 #[test]
 fn a_graft_leads_to_its_volume_and_stays_put() {
     let mut rig = Rig::new();
-    let graft = |volume| Operation::Graft { parent: ROOT, name: "data".into(), volume: VolumeId(volume) };
+    let graft = |volume| Operation::Graft {
+        parent: ROOT,
+        name: "data".into(),
+        volume: VolumeId(volume),
+        needs_lock: false,
+    };
     assert_eq!(rig.call(A, graft(0)), Err(Error::Invalid));
     rig.call(A, graft(2)).unwrap();
     let lookup = Operation::Lookup { parent: ROOT, name: "data".into(), want: Want::Name };

@@ -312,7 +312,11 @@ fn each_refusal_has_its_own_error() {
     let stranger = Requester::user(6);
     let taken = rig.make(ROOT, "taken", Kind::Directory);
     let file = rig.make(taken, ".snapshots", Kind::File);
-    rig.call(A, Operation::Graft { parent: taken, name: "graft".into(), volume: VolumeId(1) }).unwrap();
+    rig.call(
+        A,
+        Operation::Graft { parent: taken, name: "graft".into(), volume: VolumeId(1), needs_lock: false },
+    )
+    .unwrap();
     rig.call(A, by(5)).unwrap();
     let bad_names = ["", "..", "a/b", "a\n", &"a".repeat(256)].map(|name| create_snapshot(tree, name));
     for (operation, error) in

@@ -109,7 +109,8 @@ fn no_graft_gets_below_a_schedule() {
     let [scheduled, other] = ["scheduled", "other"].map(|name| rig.make(ROOT, name, Kind::Directory));
     let inner = rig.make(scheduled, "inner", Kind::Directory);
     rig.call(A, schedule(scheduled, 1, Requester::ROOT)).unwrap();
-    let graft = |parent| Operation::Graft { parent, name: "graft".into(), volume: VolumeId(1) };
+    let graft =
+        |parent| Operation::Graft { parent, name: "graft".into(), volume: VolumeId(1), needs_lock: false };
     assert_eq!(rig.call(A, graft(inner)), Err(Error::SnapshotCrossesVolumes));
     rig.call(A, graft(other)).unwrap();
     assert_eq!(rig.call(A, schedule(other, 1, Requester::ROOT)), Err(Error::SnapshotCrossesVolumes));
@@ -121,5 +122,9 @@ fn no_graft_gets_below_a_schedule() {
     assert_eq!(rig.call(A, exchange), Err(Error::VolumeRoot));
     rig.call(A, schedule(scheduled, 0, Requester::ROOT)).unwrap();
     assert_eq!(rig.call(A, rename(outside, inside)), Err(Error::VolumeRoot));
-    rig.call(A, Operation::Graft { parent: inner, name: "graft".into(), volume: VolumeId(2) }).unwrap();
+    rig.call(
+        A,
+        Operation::Graft { parent: inner, name: "graft".into(), volume: VolumeId(2), needs_lock: false },
+    )
+    .unwrap();
 }
