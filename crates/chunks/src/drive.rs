@@ -288,8 +288,7 @@ impl Drive {
 
     /// The capacity, and how much of it is free, in bytes.
     pub fn space(&self) -> (u64, u64) {
-        let allocatable_bytes = self.engine.allocatable_bytes().unwrap_or(0);
-        self.engine.space.lock().report(allocatable_bytes)
+        self.engine.measured_space().report()
     }
 
     /// Describes a failure of one of the `record_` methods, unless that method has since succeeded.
@@ -299,12 +298,11 @@ impl Drive {
 
     /// The drive's file system, which other drives may share.
     pub fn file_system(&self) -> Option<catena_types::heartbeat::FileSystem> {
-        let (id, available_bytes) =
-            (self.engine.directory.file_system_id()?, self.engine.allocatable_bytes().ok()?);
+        let (id, space) = (self.engine.directory.file_system_id()?, self.engine.measured_space());
         Some(catena_types::heartbeat::FileSystem {
             id,
-            available_bytes,
-            wanted_bytes: self.engine.space.lock().wanted_bytes(),
+            available_bytes: space.allocatable(),
+            wanted_bytes: space.wanted_bytes(),
         })
     }
 

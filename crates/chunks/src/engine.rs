@@ -46,7 +46,7 @@ pub struct Engine {
     pub log: Log,
     newest: NewestFile,
     pending_inline: Mutex<PendingInline>,
-    /// Held while space is allocated in the file system.
+    /// Held while space is allocated in the file system, or given back to it.
     pub growing: Mutex<()>,
     /// The chain of each call of [`crate::Drive::overdrawing`] that is running.
     pub overdrawing: Mutex<Vec<ChainId>>,

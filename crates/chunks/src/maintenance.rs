@@ -10,12 +10,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use catena_types::Patch;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::disk::preallocate::index_preallocation_bytes;
 use crate::disk::runs::{Run, length};
 use crate::disk::slack::{Priority, Usage, overdraft_bytes, slack_bytes};
-use crate::disk::space::{GRAIN_BYTES, Shortage};
+use crate::disk::space::{GRAIN_BYTES, Shortage, Space};
 use crate::disk::unless_full;
 use crate::engine::Engine;
 use crate::log::MIRROR_LAG;
@@ -195,8 +195,21 @@ impl Engine {
         Ok(())
     }
 
+    /// The allocator, with the file system's free space. While a run is being allocated or punched, a measurement would
+    /// miss some part of it, so the last figure stands if that can explain the difference.
+    pub fn measured_space(&self) -> MutexGuard<'_, Space> {
+        let growing = self.growing.try_lock();
+        let allocatable_bytes = self.allocatable_bytes().unwrap_or(0);
+        let mut space = self.space.lock();
+        let max_missed_bytes = if growing.is_some() { 0 } else { STEP_BYTES };
+        let bytes =
+            space.allocatable().clamp(allocatable_bytes, allocatable_bytes.saturating_add(max_missed_bytes));
+        space.set_allocatable(bytes);
+        space
+    }
+
     /// What the drive may still take from the file system.
-    pub fn allocatable_bytes(&self) -> Result<u64> {
+    fn allocatable_bytes(&self) -> Result<u64> {
         let usage = self.measure()?;
         Ok(usage.available_bytes.saturating_sub(slack_bytes(usage.file_system_bytes)))
     }
@@ -260,7 +273,7 @@ impl Engine {
     fn grow_ahead(&self, bytes: u64) -> Result<bool> {
         let growing = self.growing.lock();
         let grown = self.grow(bytes);
-        parking_lot::MutexGuard::unlock_fair(growing);
+        MutexGuard::unlock_fair(growing);
         grown
     }
 
@@ -288,12 +301,16 @@ impl Engine {
 
     /// Gives one run back to the file system, and says whether there was one.
     fn shrink(&self, surplus: &mut u64) -> Result<bool> {
+        // A write that needs this run waits for it, instead of finding no space.
+        let growing = self.growing.lock();
         let mut space = self.space.lock();
         let run = space.take_unpunched().or_else(|| space.take_surplus(STEP_BYTES.min(*surplus)));
         drop(space);
         let Some(run) = run else { return Ok(false) };
         *surplus = surplus.saturating_sub(length(&run));
-        self.give_back(run).map(|()| true)
+        self.give_back(run)?;
+        MutexGuard::unlock_fair(growing);
+        Ok(true)
     }
 
     fn give_back(&self, run: Run) -> Result<()> {

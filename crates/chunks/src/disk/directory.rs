@@ -332,10 +332,9 @@ impl Directory {
     /// The size of the file system, and how much of it is left, in bytes.
     pub fn file_system_space(&self) -> io::Result<(u64, u64)> {
         let statistics = fstatvfs(&self.lock)?;
-        let available = if self.disk.is_full() { 0 } else { statistics.f_bavail };
         Ok((
             statistics.f_blocks.saturating_mul(statistics.f_frsize),
-            available.saturating_mul(statistics.f_frsize),
+            self.disk.available_bytes(statistics.f_bavail.saturating_mul(statistics.f_frsize)),
         ))
     }
 

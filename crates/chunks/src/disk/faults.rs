@@ -109,8 +109,8 @@ impl Disk for FaultyDisk {
         if is_bad { Err(Errno::IO.into()) } else { Ok(()) }
     }
 
-    fn is_full(&self) -> bool {
-        matches!(*self.fault(), Fault::Full)
+    fn available_bytes(&self, measured_bytes: u64) -> u64 {
+        if matches!(*self.fault(), Fault::Full) { 0 } else { measured_bytes }
     }
 }
 

@@ -81,9 +81,9 @@ pub trait Disk: Send + Sync + std::fmt::Debug {
         Ok(())
     }
 
-    /// Whether a test pretends that the file system has no free space.
-    fn is_full(&self) -> bool {
-        false
+    /// The file system's free space, for which a test may give another figure.
+    fn available_bytes(&self, measured_bytes: u64) -> u64 {
+        measured_bytes
     }
 }
 

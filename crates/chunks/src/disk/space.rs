@@ -34,6 +34,8 @@ pub struct Space {
     used: u64,
     reserved: u64,
     usage: Usage,
+    /// What the file system can give, including any run that is being allocated or punched.
+    allocatable: u64,
     preallocated: Pool,
     holes: Pool,
     /// Free when the drive was opened. The file system may still have it allocated, so it is punched before it counts
@@ -77,21 +79,31 @@ impl Space {
         self.holes.insert(split..inside.end);
     }
 
-    /// The capacity, and what is left of it if the file system can give `allocatable_bytes` more.
-    pub fn report(&self, allocatable_bytes: u64) -> (u64, u64) {
+    /// The capacity, and what is left of it as far as the file system has room.
+    pub fn report(&self) -> (u64, u64) {
         if !self.index_has_room(Priority::Write, 0) {
             return (self.capacity, 0);
         }
         let allowed = self.capacity.saturating_sub(self.taken());
-        (
-            self.capacity,
-            allowed.min(allocatable_bytes.saturating_add(self.preallocated.bytes() - self.reserved)),
-        )
+        (self.capacity, allowed.min(self.allocatable.saturating_add(self.spare())))
     }
 
     /// What the drive would have to take from the file system to reach its capacity.
     pub fn wanted_bytes(&self) -> u64 {
-        self.capacity.saturating_sub(self.taken()).saturating_sub(self.preallocated.bytes() - self.reserved)
+        self.capacity.saturating_sub(self.taken()).saturating_sub(self.spare())
+    }
+
+    /// The free bytes that the file system counts as used.
+    fn spare(&self) -> u64 {
+        self.preallocated.bytes() - self.reserved
+    }
+
+    pub fn allocatable(&self) -> u64 {
+        self.allocatable
+    }
+
+    pub fn set_allocatable(&mut self, bytes: u64) {
+        self.allocatable = bytes;
     }
 
     pub fn usage(&self) -> Usage {
@@ -173,6 +185,7 @@ impl Space {
     }
 
     pub fn add_preallocated(&mut self, run: Run) {
+        self.allocatable = self.allocatable.saturating_sub(length(&run));
         self.preallocated.insert(run);
     }
 
@@ -194,6 +207,7 @@ impl Space {
             .preallocated
             .take_aligned(bytes.min(self.preallocated.bytes() - self.reserved), GRAIN_BYTES)?;
         self.untouched = self.untouched.saturating_sub(length(&run));
+        self.allocatable = self.allocatable.saturating_add(length(&run));
         Some(run)
     }
 

@@ -39,8 +39,8 @@ impl Disk for Filling {
         if is_refused { Err(io::ErrorKind::StorageFull.into()) } else { self.recorder.apply(path, mutation) }
     }
 
-    fn is_full(&self) -> bool {
-        self.looks_full.load(Relaxed)
+    fn available_bytes(&self, measured_bytes: u64) -> u64 {
+        if self.looks_full.load(Relaxed) { 0 } else { measured_bytes }
     }
 }
 

@@ -7,6 +7,7 @@ mod crashes;
 mod crcs;
 mod damage;
 mod digests;
+mod free_space;
 mod full;
 mod lost_writes;
 mod model;
