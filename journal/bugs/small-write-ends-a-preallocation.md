@@ -19,4 +19,6 @@
 - One that existed before the `fallocate`, or that a host creates which was already sharing the file then.
 - The part beyond the file's size, with `FALLOC_FL_KEEP_SIZE`, once a later write has skipped it.
 
-**Test.** `test_a_preallocated_chunk_keeps_its_room_after_a_small_write` and `test_small_writes_of_two_hosts_keep_a_preallocation_and_each_others_bytes` in `testing/regressions/test_room.py`. The second is expected to fail.
+Meta also forgets, in a failover, that a file whose chunks are all padded was preallocated. Its overwrites are then refused if other files have used up [the margin](preallocated-mapping-gets-enospc.md).
+
+**Test.** `test_a_preallocated_chunk_keeps_its_room_after_a_small_write` and `test_small_writes_of_two_hosts_keep_a_preallocation` in `testing/regressions/test_room.py`. The second is expected to fail.

@@ -24,6 +24,9 @@ pub struct RoomClaim {
     /// What `fallocate` is waiting to set aside. The manager counts it as preallocated if it fits.
     #[serde(default)]
     pub wished_bytes: u64,
+    /// Some of `preallocated_bytes` may be on the drives already, and counts twice until its owner commits.
+    #[serde(default)]
+    pub is_filling_preallocations: bool,
 }
 
 /// The manager's answer to a [`RoomClaim`].
@@ -46,4 +49,13 @@ pub struct Room {
     /// that have just been stored count twice.
     #[serde(default)]
     pub promised_elsewhere_bytes: u64,
+    /// The part of `margin_bytes` that other leaders may have promised already.
+    #[serde(default)]
+    pub contested_margin_bytes: u64,
+    /// A further margin, only for overwrites of preallocated files. Writes into sparse chunks can use up the other for good.
+    #[serde(default)]
+    pub inner_margin_bytes: u64,
+    /// Whether any volume has said [`RoomClaim::is_filling_preallocations`].
+    #[serde(default)]
+    pub is_filling_preallocations: bool,
 }

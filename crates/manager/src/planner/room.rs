@@ -21,8 +21,10 @@ const CLAIM_LIFETIME: Duration = Duration::from_secs(30);
 const SILENT_AFTER: Duration = Duration::from_secs(2);
 /// Whatever the other volumes' clients ask for, a volume can get this part of an even share.
 const MIN_SHARE_DIVISOR: u64 = 4;
-/// Twice the largest write.
-const MIN_MARGIN_BYTES: u64 = 32 << 20;
+/// Twice the largest write, and the inner margin.
+const MIN_MARGIN_BYTES: u64 = 40 << 20;
+/// This part of the margin is the [inner margin](Room::inner_margin_bytes).
+const INNER_MARGIN_DIVISOR: u64 = 5;
 
 /// What the volumes have taken.
 #[derive(Clone, Debug, Default)]
@@ -111,9 +113,19 @@ impl Planner {
         };
         let highest = limit_bytes.max(claim.limit_bytes).max(claim.promised_bytes);
         self.claims.latest.insert(claim.volume, (RoomClaim { limit_bytes: highest, ..claim }, now));
+        let unpreallocated = free.saturating_sub(self.claims.sum(|it| it.preallocated_bytes));
+        let uncontested = unpreallocated.saturating_sub(withheld_bytes).saturating_sub(promised_by_others);
+        let inner_margin = margin / INNER_MARGIN_DIVISOR;
+        let margin_within = |bytes: u64| bytes.min(margin).saturating_sub(inner_margin) / 2;
         Response::Room(Room {
             limit_bytes,
-            margin_bytes: free.min(margin) / 2,
+            margin_bytes: margin_within(unpreallocated),
+            contested_margin_bytes: margin_within(unpreallocated) - margin_within(uncontested),
+            inner_margin_bytes: unpreallocated.min(inner_margin),
+            is_filling_preallocations: self
+                .claims
+                .sum_if_silent(false, now, |it| it.is_filling_preallocations.into())
+                > 0,
             available_bytes,
             age_ms: age.as_millis() as u32,
             withheld_bytes: unallocated.saturating_sub(promised_by_others) - available_bytes,

@@ -151,6 +151,8 @@ impl Volume {
         self.quota_ledger.set_preallocated(inode, bytes);
         if bytes == 0 {
             self.change(Change::Preallocation { inode, preallocation: None });
+        } else {
+            self.room.once_preallocated.insert(inode);
         }
     }
 }

@@ -33,6 +33,8 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A write that fits waits longer, until nothing has been promised or stored for this long.
 const MAX_STANDSTILL: Duration = Duration::from_secs(60);
 const DELETIONS_SHOW_WITHIN: Duration = Duration::from_millis(1500);
+/// The free space dips for less than this while drives hold both versions of overwritten bytes.
+const DIPS_END_WITHIN: Duration = Duration::from_secs(2);
 /// No write is refused on the strength of an older figure. It waits instead.
 const MAX_FIGURE_AGE: Duration = Duration::from_secs(5);
 /// For this long, appends that a full drive has refused are placed again.
@@ -57,9 +59,15 @@ pub enum Supply {
 #[derive(Debug, Default)]
 pub struct RoomLedger {
     supply: Supply,
+    /// The manager's answers over the last [`DIPS_END_WITHIN`], and when each was asked for.
+    recent: VecDeque<(Room, Moment)>,
     owners: BTreeMap<InodeId, OwnersRoom>,
     /// The files whose owners had unsynced writes under an earlier leader, and have not committed since.
     inherited: BTreeSet<InodeId>,
+    /// The preallocated files whose owners may have written since their last commits.
+    filling: BTreeSet<InodeId>,
+    /// The files that have had a preallocation in this term. Padding uses that up before their bytes have been written.
+    pub once_preallocated: BTreeSet<InodeId>,
     /// The preallocations that wait for the manager to count them: their bytes, and when they were last attempted.
     wishes: BTreeMap<InodeId, (u64, Moment)>,
     /// For owners, range leases and appends. Sizes come from clients, so the sums are wide.
@@ -119,6 +127,7 @@ impl RoomLedger {
     /// much of it was spent.
     pub fn settle_owner(&mut self, inode: InodeId, grown_bytes: u64) -> u64 {
         let OwnersRoom { held_bytes, used_bytes } = self.replace_owner(inode, OwnersRoom::default());
+        self.filling.remove(&inode);
         let unknown_bytes = if self.inherited.remove(&inode) { MAX_AMPLE_BYTES } else { 0 };
         let spent_bytes = held_bytes.max(unknown_bytes).min(grown_bytes.max(used_bytes));
         self.spend(spent_bytes);
@@ -138,6 +147,11 @@ impl RoomLedger {
 
     fn owner(&self, inode: InodeId) -> OwnersRoom {
         self.owners.get(&inode).copied().unwrap_or_default()
+    }
+
+    fn margin_for(&self, inode: InodeId, room: Room) -> u64 {
+        let inner_bytes = if self.once_preallocated.contains(&inode) { room.inner_margin_bytes } else { 0 };
+        room.margin_bytes.saturating_add(inner_bytes)
     }
 
     fn wished_bytes(&self) -> u64 {
@@ -171,13 +185,16 @@ impl Volume {
             preallocated_bytes: self.quota_ledger.preallocated_bytes(),
             wished_bytes: self.room.wished_bytes(),
             has_unknown_promises: self.room.inherited.iter().any(has_live_owner),
+            is_filling_preallocations: !self.room.filling.is_empty(),
         }
     }
 
     /// Takes the manager's answer. Waiting calls are attempted again at the next tick.
     pub fn set_supply(&mut self, supply: Supply) {
-        if let Supply::Known(room, _) = supply {
+        if let Supply::Known(room, asked) = supply {
             self.limit_files_kept_for_expired_sessions(room.available_bytes);
+            self.room.recent.retain(|&(_, earlier)| asked - earlier < DIPS_END_WITHIN);
+            self.room.recent.push_back((room, asked));
         }
         let ledger = &mut self.room;
         if let Supply::Known(_, asked) = supply
@@ -253,10 +270,13 @@ impl Volume {
     ) -> Attempt {
         let (ledger, now) = (&self.room, self.now.moment);
         let Some(room) = ledger.room() else { return Ok(()) };
-        let limit = self.room_limit(room).saturating_add(if may_use_margin { room.margin_bytes } else { 0 });
+        let margin = |room| if may_use_margin { ledger.margin_for(inode, room) } else { 0 };
+        let limit = self.room_limit(room).saturating_add(margin(room));
+        let contested = room.contested_margin_bytes.min(margin(room));
         let preallocated =
             self.quota_ledger.preallocated_to(inode).saturating_sub(ledger.owner(inode).used_bytes);
-        if bytes <= limit.saturating_sub(ledger.promised_bytes()).max(preallocated) {
+        if bytes <= limit.saturating_sub(contested).saturating_sub(ledger.promised_bytes()).max(preallocated)
+        {
             return Ok(());
         }
         // The limit is a part of the free space, so slow drives can keep a write waiting that is sure to fit.
@@ -264,6 +284,13 @@ impl Volume {
             && bytes <= self.unallocated_bytes(room).saturating_sub(ledger.promised_bytes())
             && u128::from(ledger.promised_bytes()) > ledger.headroom_bytes
             && now - ledger.last_promise < MAX_STANDSTILL;
+        let fits_drives = |room: Room| {
+            let available_bytes = room
+                .available_bytes
+                .saturating_add(room.promised_elsewhere_bytes)
+                .saturating_add(room.withheld_bytes);
+            bytes <= self.unallocated_bytes(Room { available_bytes, ..room }).saturating_add(margin(room))
+        };
         let may_be_coming = bytes <= limit.max(self.unallocated_bytes(room))
             && now - ledger.last_promise < MAX_WAIT
             || self.would_fit_with(
@@ -271,6 +298,9 @@ impl Volume {
                 bytes,
                 room.promised_elsewhere_bytes.saturating_add(room.withheld_bytes),
             )
+            || contested > 0 && bytes <= limit
+            || !fits_drives(room) && ledger.recent.iter().any(|&(earlier, _)| fits_drives(earlier))
+            || room.is_filling_preallocations
             || self.are_deletions_freeing_room(asked);
         let is_fresh = matches!(ledger.supply, Supply::Known(_, at) if now - at < MAX_FIGURE_AGE);
         // Only a write that is going to fit waits beyond the limit, so there must be enough for all that wait.
@@ -299,7 +329,11 @@ impl Volume {
     /// a `close` whose error nobody sees.
     pub(super) fn check_room_for_new_file(&self) -> Attempt {
         match self.room.supply {
-            Supply::Known(room, _) if room.available_bytes == 0 && room.margin_bytes < MIN_MARGIN_BYTES => {
+            Supply::Known(room, _)
+                if room.available_bytes == 0
+                    && room.margin_bytes < MIN_MARGIN_BYTES
+                    && !room.is_filling_preallocations =>
+            {
                 Err(if self.are_deletions_freeing_room(self.now.moment) {
                     self.wait_for_time()
                 } else {
@@ -348,6 +382,9 @@ impl Volume {
         let headroom = self.ample_room().max(headroom_bytes(allocated_bytes, self.free_room()));
         self.raise_owners_room(inode, headroom.min(max_headroom));
         self.room.last_promise = self.now.moment;
+        if self.quota_ledger.preallocated_to(inode) > 0 {
+            self.room.filling.insert(inode);
+        }
     }
 
     /// Holds a little for an owner that buffers nothing, and whose last commit took `last_bytes`.
@@ -367,8 +404,9 @@ impl Volume {
     /// A full drive has refused the file's next append. Returns whether other chains may have the room that it was promised.
     pub(super) fn may_place_appends_again(&mut self, inode: InodeId) -> bool {
         let since = *self.room.refused_appends.entry(inode).or_insert(self.now.moment);
-        self.room.room().is_some_and(|room| room.margin_bytes > 0)
-            && self.now.moment - since < PLACE_AGAIN_FOR
+        let has_room =
+            |room: Room| room.margin_bytes.max(room.inner_margin_bytes) > 0 || room.is_filling_preallocations;
+        self.room.room().is_some_and(has_room) && self.now.moment - since < PLACE_AGAIN_FOR
     }
 
     /// How much the file's owner may write on top of its last commit.

@@ -120,6 +120,18 @@ fn no_write_is_told_to_wait_for_withheld_room_that_it_could_not_have() {
     assert_eq!((room.available_bytes, room.withheld_bytes), (0, 0));
 }
 
+#[test]
+fn the_margin_leaves_out_what_another_volume_has_preallocated_or_promised() {
+    let mut cluster = Cluster::of(3);
+    let free = cluster.planner.survey.free_bytes;
+    for (preallocated_bytes, promised_bytes) in [(free, 0), (0, free)] {
+        let claim = RoomClaim { volume: 1, preallocated_bytes, promised_bytes, ..RoomClaim::default() };
+        cluster.planner.claim_room(claim, cluster.now);
+        let answer = cluster.planner.claim_room(RoomClaim::default(), cluster.now);
+        assert!(matches!(answer, Response::Room(room) if room.margin_bytes == room.contested_margin_bytes));
+    }
+}
+
 /// Five servers have drives that are 90% full, and one stays down.
 #[test]
 fn repair_leaves_room_for_checkpoints() {
