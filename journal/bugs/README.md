@@ -27,7 +27,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
-| [On a full cluster, stores to a preallocated file can be dropped](preallocated-mapping-gets-enospc.md) | broken promise |
 | [While a volume is down, its root's owner can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md) | broken promise |
 | [Python: an exit amid writing threads can leave a false report of dropped writes](python-exit-leaves-a-false-report-of-loss.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
@@ -36,7 +35,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
 | [Files give `EIO` after two drives have lost writes, although the third has them all](two-old-copies-put-a-current-one-in-doubt.md) | broken promise |
-| [Filling uneven drives through a meta restart can drop accepted writes](uneven-drives-drop-an-accepted-write.md) | broken promise |
 
 ## Partly fixed
 
@@ -586,14 +584,17 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A meta failover forgets the promised room](failover-forgets-promised-room.md) | broken promise |
 | [Each meta failover restarted the wait for a dead host](failover-restarts-the-wait-for-a-dead-host.md) | broken promise |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
+| [Filling a preallocated file made other writes fail](filling-a-preallocation-refused-other-writes.md) | broken promise |
 | [Adding another cluster's drive takes the server out of service](foreign-drive-takes-its-server-out.md) | broken promise |
 | [`catena forget` said that chains were being rebuilt, while they waited for `catena trust`](forget-hid-that-chains-wait.md) | broken promise |
+| [Writes were refused while a drive gave space back to its file system](free-space-dipped-during-a-punch.md) | broken promise |
 | [`fsck` misses a snapshot's file that has lost its end](fsck-misses-a-lost-end-in-a-snapshot.md) | broken promise |
 | [Python: a transaction locked a file's group out](fsspec-transaction-locked-out-the-group.md) | other |
 | [A graft silently ended the snapshot schedule above it](graft-ended-a-snapshot-schedule.md) | broken promise |
 | [A graft is renamed with its parent](graft-moves-with-its-parent.md) | broken promise |
 | [The guard left a mount whose supervisor was killed during an upgrade](guard-left-a-mount-that-was-being-upgraded.md) | broken promise |
 | [An upgrade of a busy mount waited for the mount's own request](handover-waited-for-its-own-request.md) | broken promise |
+| [Hedged writes took the room of a preallocation](hedges-took-promised-room.md) | broken promise |
 | [A chain dropped its heirs before the spare had its copy](heirs-were-dropped-before-a-spare-had-its-copy.md) | broken promise |
 | [A hidden caller's second truncate within a second failed](hidden-caller-cannot-truncate-twice.md) | broken promise |
 | [A host that keeps failing held up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
@@ -625,6 +626,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Just after a failover, an owner buffers writes although another host has the file open for writing](owner-buffers-before-a-writer-has-rejoined.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
 | [The Python package refused some contiguous buffers, and the move of a link](package-refused-some-buffers-and-a-move.md) | broken promise |
+| [On a full cluster, stores to a preallocated file were dropped](preallocated-mapping-gets-enospc.md) | broken promise |
 | [A job got another job's `wait_seconds` through the proxy](proxy-gave-a-job-anothers-limit.md) | broken promise |
 | [One job's resource limits make other jobs' reads fail](proxy-keeps-its-starters-resource-limits.md) | broken promise |
 | [One moment without descriptors broke large reads through the proxy](proxy-reads-failed-for-good.md) | broken promise |
@@ -685,6 +687,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Two checks rejected correct runs](two-checks-rejected-correct-runs.md) | broken promise |
 | [Two tests failed now and then](two-tests-failed-now-and-then.md) | broken promise |
 | [Two volumes preallocate the same room](two-volumes-preallocate-the-same-room.md) | broken promise |
+| [Filling uneven drives dropped accepted writes](uneven-drives-drop-an-accepted-write.md) | broken promise |
 | [A file that its dead owner had never written failed every host's `fsync`](unused-grant-counted-as-lost-writes.md) | broken promise |
 | [A volume that was started by mistake stops all backups](unused-volume-stops-backups.md) | broken promise |
 | [An asynchronous write gave `EIO` because it began where another ended](write-after-a-plain-write-gave-eio.md) | broken promise |

@@ -27,7 +27,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     wait_until,
 )
@@ -138,7 +137,7 @@ class Round:
         os.pwrite(file, bytes(3 * MIB), self.chance.choice([0, 18 * MIB]))
         return file
 
-    def run(self, victims: list[str], maps: bool) -> None:
+    def run(self, victims: list[str]) -> None:
         snapshotted = self.add_snapshot()
         self.add_streams()
         self.add_shared_files()
@@ -160,10 +159,9 @@ class Round:
         for offset in range(0, 20 * CHUNK, MIB):
             outcome = attempt(reserved.write, offset, MIB, seconds=90)
             expect(outcome is None, f"the write at {offset // MIB} MiB of a preallocation gives {outcome!r}")
-        if maps:
-            outcome = attempt(in_process(store_through_a_mapping, mapped, 2 * CHUNK).result, seconds=90)
-            expect(outcome is None, f"the msync of a preallocation gives {outcome!r}")
-            mapped.accepted[0] = 2 * CHUNK
+        outcome = attempt(in_process(store_through_a_mapping, mapped, 2 * CHUNK).result, seconds=90)
+        expect(outcome is None, f"the msync of a preallocation gives {outcome!r}")
+        mapped.accepted[0] = 2 * CHUNK
         for writer in self.writers:
             expect_clean_close(writer.file)
         for writer in self.writers:
@@ -179,12 +177,9 @@ def store_through_a_mapping(writer: Writer, length: int) -> None:
         mapping.flush()
 
 
-@pytest.mark.parametrize(
-    "maps", [False, pytest.param(True, marks=known_issue("preallocated-mapping-gets-enospc", sometimes=True))]
-)
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_cluster_that_fills_and_empties_keeps_accepted_writes_and_refuses_none_that_fit(
-    lab: Lab, seed: int, maps: bool
+    lab: Lab, seed: int
 ) -> None:
     for number in range(3):
         (place := lab.data(f"storage-{number}")).mkdir(parents=True)
@@ -193,6 +188,6 @@ def test_a_cluster_that_fills_and_empties_keeps_accepted_writes_and_refuses_none
     offered = wait_until(lambda: free_bytes(lab), "the free space is known")
     chance = random.Random(seed)
     for leader in chance.sample(["meta-0", "meta-1", "manager-0"], 3):
-        Round(lab, chance).run([leader] + [f"mount-{DOOMED_HOST}"] * (chance.random() < 0.6), maps)
+        Round(lab, chance).run([leader] + [f"mount-{DOOMED_HOST}"] * (chance.random() < 0.6))
         is_empty = eventually(lambda: free_bytes(lab) > offered - MARGIN_BYTES, 60)
         expect(is_empty, f"only {free_bytes(lab) // MIB} of {offered // MIB} MiB have come back")

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import signal
 import threading
 import time
 from pathlib import Path
@@ -25,7 +26,7 @@ from harness import (
     wait_until,
     write_file,
 )
-from test_full_cluster import free_bytes
+from test_full_cluster import expect_clean_close, free_bytes, until_refused
 from test_restores import stored_bytes
 
 PUNCH_HOLE = 3
@@ -135,20 +136,85 @@ def test_a_preallocated_chunk_keeps_its_room_after_a_small_write(lab: Lab) -> No
     expect_room(file, 512)
 
 
-@known_issue("small-write-ends-a-preallocation")
-def test_small_writes_of_two_hosts_keep_a_preallocation_and_each_others_bytes(lab: Lab) -> None:
-    up(lab)
-    files, expected = [create(path) for path in lab.paths("reserved")], bytearray(128 * MIB)
+def make_small_writes_on_two_hosts(lab: Lab, flags: int) -> tuple[list[int], bytearray]:
+    """Returns the hosts' descriptors of a preallocated file, and the bytes that it must have."""
+    files, expected = [create(path, flags) for path in lab.paths("reserved")], bytearray(128 * MIB)
     os.posix_fallocate(files[0], 0, len(expected))
     for start, host in itertools.product(range(0, len(expected), CHUNK), range(2)):
         os.pwrite(files[host], b"h", offset := start + PAGE * (host + 1))
         expected[offset] = ord("h")
     for file in files:
         os.fsync(file)
-    expect(lab.path(0, "reserved").read_bytes() == expected, "the file has other bytes")
+    return files, expected
+
+
+@pytest.mark.parametrize("flags", [0, os.O_SYNC])
+def test_small_writes_of_two_hosts_to_a_preallocation_keep_each_others_bytes(lab: Lab, flags: int) -> None:
+    up(lab)
+    _, expected = make_small_writes_on_two_hosts(lab, flags)
+    expect(all(path.read_bytes() == expected for path in lab.paths("reserved")), "the file has other bytes")
+
+
+@known_issue("small-write-ends-a-preallocation")
+@pytest.mark.parametrize("flags", [0, os.O_SYNC])
+def test_small_writes_of_two_hosts_keep_a_preallocation(lab: Lab, flags: int) -> None:
+    up(lab)
+    files, _ = make_small_writes_on_two_hosts(lab, flags)
     fill(other := create(lab.path(1, "other")))
     os.close(other)
     expect_room(files[0], 128)
+
+
+def touch_chunks(file: int, chunks: int) -> int:
+    os.ftruncate(file, chunks * CHUNK)
+    for index in range(chunks):
+        os.pwrite(file, b"h", index * CHUNK)
+    os.fsync(file)
+    return file
+
+
+def use_up_the_margin(sparse: int) -> None:
+    """Writes into nearly empty chunks count as overwrites, but free nothing."""
+    mib = until_refused(lambda number: os.pwrite(sparse, b"s" * MIB, number * MIB))
+    until_refused(lambda number: os.pwrite(sparse, b"s" * 128 * KIB, mib * MIB + number * 128 * KIB))
+    expect_clean_close(sparse)
+
+
+@pytest.mark.parametrize("is_padded", [False, True])
+def test_writes_into_sparse_chunks_leave_a_preallocation_its_room(lab: Lab, is_padded: bool) -> None:
+    up(lab)
+    sparse = touch_chunks(create(lab.path(1, "sparse")), 64)
+    os.posix_fallocate(file := create(lab.path(0, "reserved")), 0, 64 * MIB)
+    for offset in range(0, 64 * MIB * is_padded, CHUNK):
+        os.pwrite(file, b"header", offset)
+    read_file(lab.path(1, "reserved"), 0, 1)  # Its owner gives back the room that it had in advance.
+    fill(other := create(lab.path(1, "other")))
+    os.close(other)
+    use_up_the_margin(sparse)
+    expect_room(file, 64)
+
+
+def test_a_pause_of_a_server_does_not_fill_a_preallocations_room_with_second_copies(lab: Lab) -> None:
+    up(lab)
+    os.posix_fallocate(file := create(lab.path(0, "reserved")), 0, 400 * MIB)
+    fill(other := create(lab.path(1, "other")))
+    os.close(other)
+    writing = in_thread(expect_room, file, 400)
+    for _ in range(4):
+        lab.signal(signal.SIGSTOP, "storage-0")
+        time.sleep(0.7)
+        lab.signal(signal.SIGCONT, "storage-0")
+        time.sleep(0.1)
+    writing.result(120)
+
+
+def test_a_preallocation_that_is_being_filled_leaves_other_files_the_rest_of_the_room(lab: Lab) -> None:
+    up(lab)
+    os.posix_fallocate(file := create(lab.path(0, "reserved")), 0, 860 * MIB)
+    for _ in range(50):
+        os.write(file, bytes(CHUNK))
+    eventually(lambda: not free_bytes(lab), 3)  # Until the next commit, those chunks count twice.
+    expect_room(create(lab.path(1, "other")), 50)
 
 
 def test_a_small_shared_write_to_a_preallocated_file_outlives_its_host(lab: Lab) -> None:

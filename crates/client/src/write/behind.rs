@@ -1,9 +1,10 @@
 //! The parts of a file's write-behind state that an owner and a holder of range leases have in common.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use catena_types::{Epoch, Layout};
+use catena_types::{ChainId, Epoch, Layout};
 use parking_lot::Mutex;
 
 use super::dirty::{Dirty, Outgoing, View};
@@ -24,6 +25,19 @@ pub(super) struct WriteBehind<'state> {
 pub(super) struct Sends {
     pub cancelled: AtomicBool,
     pub striping: Mutex<Striping>,
+    /// By index, the chains whose copies were given up in this epoch. Meta may delete those at any time, so the chunk must
+    /// never go there again.
+    losers: Mutex<BTreeMap<u64, Vec<ChainId>>>,
+}
+
+impl Sends {
+    pub fn record_loser(&self, index: u64, chain: ChainId) {
+        self.losers.lock().entry(index).or_default().push(chain);
+    }
+
+    pub fn losers_of(&self, index: u64) -> Vec<ChainId> {
+        self.losers.lock().get(&index).cloned().unwrap_or_default()
+    }
 }
 
 impl ChunkBuffer<Dirty, Arc<Outgoing>> {

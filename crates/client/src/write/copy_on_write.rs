@@ -10,7 +10,7 @@ use std::sync::Arc;
 use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Patch, Payload};
 
 use super::behind::Sends;
-use super::placement::NewChunk;
+use super::placement::{NewChunk, SEARCH_FOR_ROOM};
 use super::race::Placed;
 use super::resources::Send;
 use crate::Result;
@@ -20,12 +20,12 @@ use crate::inode::{Guard, Inode};
 use crate::piece::Piece;
 
 impl Core {
-    /// The frozen chunk's bytes, with the send's on top. Fails if any of its other bytes are lost, so that they never
+    /// The chunk's bytes, with the send's on top. Fails if any of its other bytes are lost, so that they never
     /// turn into zeros.
-    pub(super) fn merge_with_frozen(&self, send: &Send, frozen: StoredChunk) -> Result<Payload> {
+    pub(super) fn merge_with_stored(&self, send: &Send, chunk: StoredChunk) -> Result<Payload> {
         let written_end = send.bytes.runs().last().map_or(0, |run| run.end);
         let length = send.dirty_tail.unwrap_or(CHUNK_BYTES).max(written_end);
-        let (mut copy, stored_bytes) = self.read_frozen(frozen, length, send.bytes.runs())?;
+        let (mut copy, stored_bytes) = self.read_frozen(chunk, length, send.bytes.runs())?;
         send.bytes.view().overlay(0, &mut copy);
         Ok(Payload::checksummed(0, copy.freeze().slice(..stored_bytes.max(written_end as usize))))
     }
@@ -75,7 +75,8 @@ impl Core {
         sends: &Sends,
     ) -> Result<Placed> {
         let chunk = ChunkId { inode: inode.id, generation: epoch.0, index };
-        NewChunk { chunk, epoch, payload, sends }.place(&self.io, &self.writes.hedging)
+        NewChunk { chunk, epoch, payload, sends, patience: SEARCH_FOR_ROOM }
+            .place(&self.io, &self.writes.hedging)
     }
 
     /// The chunk's first `length` bytes, and how many of them it stores. The rest are zeros. If a block is lost, it leaves

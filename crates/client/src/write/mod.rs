@@ -11,6 +11,7 @@ mod copy_on_write;
 mod direct_appends;
 mod dirty;
 mod durable_eof;
+mod full_chains;
 mod hedging;
 mod holes;
 mod long_appends;

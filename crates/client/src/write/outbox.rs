@@ -5,7 +5,7 @@
 //! - A chunk has at most one send in progress, so an overwrite waits until the chunk's chain is chosen. None
 //!   begins while a read of the chunk is in progress.
 //! - An index is bound only once in an epoch, because the copies that lost its race are being deleted, and a new copy
-//!   would have the same identifier.
+//!   would have the same identifier. Only a chunk that must leave a full chain is bound again, to a chain that never had it.
 //! - A commit names every chunk that was placed, and every loser, since the commit before.
 
 use std::collections::BTreeMap;

@@ -7,6 +7,8 @@
 //! written to a second chain. The [`Race`] picks the winner, and the other copies are reported to meta as garbage. No
 //! reader can see any copy before the owner commits its choice.
 //!
+//! Nobody has promised room for a second copy, so a nearly full cluster gets one only for a server that stays silent.
+//!
 //! A chunk is also redirected, with no second copy, if this client's writes are queueing on one of its chain's servers.
 
 use std::cell::Cell;
@@ -15,7 +17,7 @@ use std::sync::atomic::Ordering;
 use std::thread::Scope;
 use std::time::Duration;
 
-use catena_types::{ChainId, ChunkId, Epoch, Moment, Operation, Patch, Payload, Refusal};
+use catena_types::{ChainId, ChunkId, Epoch, Moment, Operation, Patch, Payload, Place, Refusal, Run};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
@@ -27,50 +29,72 @@ use crate::{Error, Result};
 
 const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
 /// The chunk was promised room, so it goes on trying other chains for this long after a round has found only full ones.
-const SEARCH_FOR_ROOM: Duration = Duration::from_secs(8);
-const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
+pub(super) const SEARCH_FOR_ROOM: Duration = Duration::from_secs(8);
+pub(super) const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
 
 /// A write that has waited this long checks that its chain's servers are alive.
 const SILENCE_AFTER: Duration = Duration::from_millis(100);
+/// The same on a nearly full cluster. By then the manager has replaced a server that is dead.
+const SILENCE_AFTER_WHEN_FULL: Duration = Duration::from_secs(6);
+/// The cluster is nearly full below the greater of these bytes and this part of its capacity.
+const NEARLY_FULL_BYTES: u64 = 1 << 30;
+const NEARLY_FULL_DIVISOR: u64 = 100;
 
 pub(super) struct NewChunk<'a> {
     pub chunk: ChunkId,
     pub epoch: Epoch,
     pub payload: Payload,
     pub sends: &'a Sends,
+    /// How long to go on once a round has found only full chains.
+    pub patience: Duration,
 }
 
 impl NewChunk<'_> {
-    /// Stalls for as long as no chain takes writes.
+    /// Stalls for as long as no chain takes writes, unless the chunk is leaving a full chain.
     pub(super) fn place(&self, io: &ChunkIo, hedging: &Mutex<Hedging>) -> Result<Placed> {
         let (mut earlier, mut full_since) = (None, None);
+        let index = self.chunk.index;
+        let barred = &self.sends.losers_of(index);
         while !self.sends.cancelled.load(Ordering::Relaxed) && !io.is_stopped() {
-            let first = self.sends.striping.lock().choose(&io.chunks, self.chunk, self.payload.bytes().len());
-            if let Some(first) = first {
+            let error = if let Some(first) = self.first_place(io, barred) {
                 let race = Race::begin(first, earlier.take());
                 let chain = race.first_chain();
-                let round = Round { io, hedging, new: self, race: Mutex::new(race), error: OnceLock::new() };
+                let round =
+                    Round { io, hedging, new: self, barred, race: Mutex::new(race), error: OnceLock::new() };
                 hedging.lock().under_way += 1;
                 std::thread::scope(|scope| round.run(scope, chain, 1));
                 hedging.lock().under_way -= 1;
                 if let Some(placed) = earlier.insert(round.race.into_inner()).placed() {
+                    placed.losers.iter().for_each(|&chain| self.sends.record_loser(index, chain));
                     return Ok(placed);
                 }
-                match round.error.into_inner() {
-                    Some(error)
-                        if error.is_refusal(&Refusal::NoSpace)
-                            && Moment::now() - *full_since.get_or_insert_with(Moment::now)
-                                < SEARCH_FOR_ROOM =>
-                    {
-                        std::thread::sleep(PAUSE_WHEN_FULL)
-                    }
-                    Some(error) => return Err(error),
-                    None => {}
+                round.error.into_inner()
+            } else {
+                barred.last().map(|&chain| {
+                    catena_chunk_client::Error::Refused { chain, refusal: Refusal::NoSpace }.into()
+                })
+            };
+            match error {
+                Some(error)
+                    if error.is_refusal(&Refusal::NoSpace)
+                        && Moment::now() - *full_since.get_or_insert_with(Moment::now) < self.patience =>
+                {
+                    std::thread::sleep(PAUSE_WHEN_FULL)
                 }
+                Some(error) => return Err(error),
+                None => {}
             }
             std::thread::sleep(PAUSE_WITHOUT_CHAINS);
         }
         Err(Error::io("the file's unsynced writes have been dropped"))
+    }
+
+    fn first_place(&self, io: &ChunkIo, barred: &[ChainId]) -> Option<Run> {
+        if barred.is_empty() {
+            return self.sends.striping.lock().choose(&io.chunks, self.chunk, self.payload.bytes().len());
+        }
+        let chain = io.chunks.choose_chains(1, barred).pop()?;
+        Some(Run::single(self.chunk.index, Place { generation: self.chunk.generation, chain }))
     }
 }
 
@@ -79,6 +103,8 @@ struct Round<'a> {
     io: &'a ChunkIo,
     hedging: &'a Mutex<Hedging>,
     new: &'a NewChunk<'a>,
+    /// The chains on which the chunk has lost before.
+    barred: &'a [ChainId],
     race: Mutex<Race>,
     /// The first error that a retry would not cure. It is returned only if no chain takes the chunk.
     error: OnceLock<Error>,
@@ -93,8 +119,12 @@ impl Round<'_> {
             let (began, was_avoided) = (Moment::now(), self.io.chunks.is_avoided(chain));
             let became_unhealthy =
                 || !was_avoided && self.io.chunks.is_avoided(chain) && !self.io.chunks.links_are_full();
+            let is_late = || match self.is_cluster_nearly_full() {
+                true => self.is_silent(chain, began, SILENCE_AFTER_WHEN_FULL),
+                false => became_unhealthy() || self.lags(chain, began),
+            };
             let while_waiting = || {
-                if !has_hedged.get() && !self.is_over() && (became_unhealthy() || self.lags(chain, began)) {
+                if !has_hedged.get() && !self.is_over() && is_late() {
                     has_hedged.set(self.hedge(scope, rank + 1));
                 }
                 self.is_over()
@@ -119,10 +149,20 @@ impl Round<'_> {
         self.new.sends.cancelled.load(Ordering::Relaxed)
     }
 
+    fn is_cluster_nearly_full(&self) -> bool {
+        let space = self.io.chunks.space();
+        space.capacity_bytes > 0
+            && space.free_bytes < NEARLY_FULL_BYTES.max(space.capacity_bytes / NEARLY_FULL_DIVISOR)
+    }
+
+    fn is_silent(&self, chain: ChainId, began: Moment, after: Duration) -> bool {
+        Moment::now() - began >= after && self.io.chunks.has_gone_silent(chain)
+    }
+
     fn lags(&self, chain: ChainId, began: Moment) -> bool {
         // With deep queues the other writes are slow too, so the manager would evict a dead server before this write
         // counted as late.
-        if Moment::now() - began >= SILENCE_AFTER && self.io.chunks.has_gone_silent(chain) {
+        if self.is_silent(chain, began, SILENCE_AFTER) {
             return true;
         }
         let exemption = match &self.io.chunks {
@@ -144,7 +184,8 @@ impl Round<'_> {
     }
 
     fn another_chain(&self) -> Option<ChainId> {
-        let choose = |tried: &[ChainId]| self.io.chunks.choose_chains(1, tried).first().copied();
+        let choose =
+            |tried: &[ChainId]| self.io.chunks.choose_chains(1, &[tried, self.barred].concat()).pop();
         if self.is_cancelled() { None } else { self.race.lock().another_chain(choose) }
     }
 

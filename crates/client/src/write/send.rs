@@ -203,13 +203,13 @@ impl Core {
             parked.into_iter().for_each(|send| self.queue(send));
         };
         if chunk.is_frozen() {
-            let copy = self.merge_with_frozen(&send, chunk);
+            let copy = self.merge_with_stored(&send, chunk);
             leave_chain();
             return self.send_new_chunk(&send, copy);
         }
-        let outcome = self.overwrite(&send, chunk);
+        let outcome = self.overwrite_or_move(&send, chunk);
         leave_chain();
-        self.finish(&send, outcome.map(|()| None));
+        self.finish(&send, outcome);
     }
 
     fn send_new_chunk(self: &Arc<Self>, send: &Send, payload: Result<Payload>) {
@@ -217,7 +217,7 @@ impl Core {
         self.finish(send, payload.and_then(place).map(Some));
     }
 
-    fn overwrite(&self, send: &Send, chunk: StoredChunk) -> Result<()> {
+    pub(super) fn overwrite(&self, send: &Send, chunk: StoredChunk) -> Result<()> {
         let runs = send.bytes.runs();
         let overwrite = |payload: Payload| {
             let mut patch = Patch::overwrite(payload.offset(), payload.bytes().len() as u32);

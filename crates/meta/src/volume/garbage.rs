@@ -8,8 +8,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, ChunkId, ClientId, Era, Feature, InodeId, Layout, Moment, Place};
-use catena_wire::meta::{Notice, Serial};
+use catena_types::{ChainId, ChunkId, ClientId, Era, Feature, InodeId, Layout, Moment, Place, Run};
+use catena_wire::meta::{Commit, Notice, Serial};
 
 use super::Volume;
 use crate::tree::{Change, Displaced, Garbage, Taint, Tree};
@@ -225,6 +225,18 @@ impl Volume {
         self.discard(inode, chunks);
     }
 
+    /// For a commit that is about to replace chunks of its own generation, which have left full chains.
+    pub(super) fn keep_moved_for_backups(&mut self, commit: &Commit) {
+        for &(index, chain) in &commit.discarded {
+            let original = Place { generation: commit.epoch.0, chain };
+            if self.tree.names_chunk(commit.inode, index, original)
+                && commit.bound.place(index).is_some_and(|copy| copy != original)
+            {
+                self.record_replaced(commit.inode, &[Run::single(index, original)].into_iter().collect());
+            }
+        }
+    }
+
     /// For a file that is about to lose this name to another.
     pub(super) fn keep_displaced(&mut self, inode: InodeId, (directory, name): (InodeId, &[u8])) {
         if !self.tree.format_level.allows(Feature::RestoreRecords) {
@@ -397,6 +409,7 @@ impl Volume {
         self.cleanup.inherited.remove(&inode);
         self.cleanup.kept_for_expired.remove(&inode);
         self.cleanup.unheard_orphans.remove(&inode);
+        self.room.once_preallocated.remove(&inode);
         self.discard(inode, self.tree.inodes[&inode].layout.clone());
         for name in self.tree.xattrs_of(inode).map(|(name, _)| name.clone()).collect::<Vec<_>>() {
             self.change(Change::Xattr { inode, name, value: None });

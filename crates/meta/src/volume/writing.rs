@@ -239,6 +239,7 @@ impl Volume {
             return Err(Error::Invalid);
         }
         let (used_bytes, retained_bytes) = (self.tree.totals.used_bytes(), self.tree.totals.retained_bytes);
+        self.keep_moved_for_backups(commit);
         match runs {
             // The common small file need not remember a wide stripe.
             [only] if then != AfterCommit::Keep => self.bind(inode, [only.narrowed()].into_iter().collect()),
@@ -315,7 +316,7 @@ impl Volume {
     /// Publishes chunks, and discards those that they replace.
     pub(super) fn bind(&mut self, inode: InodeId, bound: Layout) {
         let layout = &self.tree.inodes[&inode].layout;
-        // Within one generation a chunk never moves, so one that is named again is not replaced.
+        // A chunk that is named again in its generation is not replaced. If it has moved, the writer discards the original.
         let replaced = |run: &Run| {
             let old = layout.slice(run.indexes.clone());
             old.runs().iter().filter(|old| old.generation != run.generation).cloned().collect::<Vec<_>>()
