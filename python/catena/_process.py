@@ -134,7 +134,7 @@ def _set_handler(number: int, handler: object, setter: Callable[..., object] = _
 def _leave_and_exit(status: int, exit: Callable[[int], NoReturn] = os._exit) -> NoReturn:
     try:
         if module := _loaded():
-            module.leave()
+            module.leave(exit, status)
     finally:
         exit(status)
 

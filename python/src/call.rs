@@ -44,9 +44,9 @@ pub fn detached<T: Send, E: Send>(
     let listener = CtrlC::listen(python)?;
     let interrupt = listener.as_ref().map(|listener| listener.interrupt.clone()).unwrap_or_default();
     let outcome = python.detach(|| {
-        sigterm::await_outcome();
-        let outcome = interrupt.guard(|| work(&interrupt)).inspect_err(|_| process::halt_if_leaving());
-        sigterm::await_outcome();
+        await_any_end();
+        let outcome = interrupt.guard(|| work(&interrupt));
+        await_any_end();
         outcome
     });
     drop(listener);
@@ -55,6 +55,13 @@ pub fn detached<T: Send, E: Send>(
         python.check_signals()?;
     }
     Ok(outcome)
+}
+
+/// The program must not use the time that an exit takes to save its writes. And a call that fails while the clients are
+/// being closed under it has nothing true to report.
+fn await_any_end() {
+    sigterm::await_outcome();
+    process::halt_if_leaving();
 }
 
 /// Python picks the subclass from the number.

@@ -13,6 +13,7 @@ use crate::batch::Memory;
 use crate::call::{call, detached, os_error};
 use crate::identity::{Identity, WRITE};
 use crate::paths::clear_privileges;
+use crate::process::changing;
 use crate::sigterm;
 use crate::status::Status;
 
@@ -138,8 +139,10 @@ impl Handle {
     fn change<T: Send>(&self, python: Python<'_>, change: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
         sigterm::claim();
         call(python, &self.path, || {
-            clear_privileges(self.backend.client()?, self.inode)?;
-            change()
+            changing(|| {
+                clear_privileges(self.backend.client()?, self.inode)?;
+                change()
+            })
         })
     }
 }

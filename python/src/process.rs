@@ -10,25 +10,32 @@
 use std::io::Write;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Once, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catena_client::{Client, Result};
 use catena_wire::ThreadPool;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use rustix::io::Errno;
 
 use crate::sigterm;
 
 /// An abrupt exit gives up once the cluster has saved nothing for this long, which is longer than a failover.
 pub const MAX_ABRUPT_STALL: Duration = Duration::from_secs(10);
+/// How long an exit waits for other threads' changes. One that takes longer is cut off, and meta reports it as dropped.
+const MAX_CHANGE_WAIT: Duration = Duration::from_secs(5);
+const CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// What saving one file can need at once: a thread each to close, to commit, to send and to append.
 const RESERVED_THREADS: usize = 4;
 
 static INHERITED: AtomicBool = AtomicBool::new(false);
-static LEAVING: AtomicBool = AtomicBool::new(false);
+/// The thread that is ending this process, or 0.
+static LEAVER: AtomicI32 = AtomicI32::new(0);
+/// How many threads are in [`changing`].
+static CHANGES: AtomicUsize = AtomicUsize::new(0);
 static CONNECTED: Mutex<Vec<Arc<Connection>>> = Mutex::new(Vec::new());
 static CLOSERS: LazyLock<Arc<ThreadPool>> = LazyLock::new(|| ThreadPool::new("closing", usize::MAX));
 
@@ -51,6 +58,18 @@ impl Connection {
             CONNECTED.lock().retain(|other| !Arc::ptr_eq(self, other));
         }
         outcome
+    }
+
+    /// A write in progress can be buffered after its file's flush, and meta would report it as dropped when the session
+    /// ends. The writes that have returned are saved first, because a change may be stuck.
+    fn close_after_changes(self: &Arc<Self>) -> Result<()> {
+        let is_changing = || CHANGES.load(Ordering::SeqCst) > 0;
+        let saved = if is_changing() { self.client.hand_files_back() } else { Ok(()) };
+        let deadline = Instant::now() + MAX_CHANGE_WAIT;
+        while is_changing() && Instant::now() < deadline {
+            thread::sleep(CHANGE_POLL_INTERVAL);
+        }
+        saved.and(self.close())
     }
 
     /// Drops `token` when it has ended.
@@ -76,7 +95,7 @@ impl LocalClient {
         let connection = Arc::new(Connection { client, is_closed: Mutex::new(false) });
         CONNECTED.lock().push(connection.clone());
         // Nothing would save the writes of a client that connects after the others have begun to close.
-        if LEAVING.load(Ordering::Acquire) {
+        if LEAVER.load(Ordering::SeqCst) != 0 {
             drop(connection.close());
             halt_if_leaving();
         }
@@ -111,17 +130,34 @@ pub fn is_inherited() -> bool {
     INHERITED.load(Ordering::Relaxed)
 }
 
-/// For `os._exit`, which runs no handlers.
+/// Stands in for `os._exit`, which is `exit`. It is called from here so that no signal handler runs first: one that used a
+/// file could wait for ever for a thread that has been halted.
 #[pyfunction]
-pub fn leave(python: Python<'_>) {
-    python.detach(|| close_to_exit(MAX_ABRUPT_STALL));
+pub fn leave(exit: &Bound<'_, PyAny>, status: i32) -> PyResult<()> {
+    exit.py().detach(|| close_to_exit(MAX_ABRUPT_STALL));
+    exit.call1((status,)).map(drop)
 }
 
-/// A call that fails while the clients are being closed under it has nothing true to report.
+/// Never returns if another thread is ending the process. That thread itself must go on, or nothing would end it.
 pub fn halt_if_leaving() {
-    while LEAVING.load(Ordering::Acquire) {
-        thread::park();
+    let leaver = LEAVER.load(Ordering::SeqCst);
+    if leaver != 0 && leaver != this_thread() {
+        loop {
+            thread::park();
+        }
     }
+}
+
+/// Runs a change to a file's contents. Either an exit waits for the change, or the change does not begin.
+pub fn changing<T>(change: impl FnOnce() -> Result<T>) -> Result<T> {
+    CHANGES.fetch_add(1, Ordering::SeqCst);
+    let outcome = if LEAVER.load(Ordering::SeqCst) == 0 { change() } else { Err(Errno::SHUTDOWN.into()) };
+    CHANGES.fetch_sub(1, Ordering::SeqCst);
+    outcome
+}
+
+fn this_thread() -> i32 {
+    rustix::thread::gettid().as_raw_nonzero().get()
 }
 
 pub fn watch_for_fork() {
@@ -167,8 +203,8 @@ fn close_to_exit(max_stall: Duration) {
 }
 
 pub fn close_all(max_stall: Duration) {
-    LEAVING.store(true, Ordering::Release);
-    save_all(Connection::close, max_stall);
+    LEAVER.store(this_thread(), Ordering::SeqCst);
+    save_all(Connection::close_after_changes, max_stall);
 }
 
 /// For a process that may or may not be about to end.

@@ -160,7 +160,6 @@ def test_a_checkpoint_by_url_does_not_sync_the_whole_host(lab: Lab) -> None:
     expect(syncs == 0, f"saving called sync(2) {syncs} times")
 
 
-@known_issue("python-exit-leaves-a-false-report-of-loss", sometimes=True)
 def test_an_exit_amid_writing_threads_leaves_no_report_of_dropped_writes(lab: Lab) -> None:
     program = """
         import catena, os, sys, threading, time
