@@ -6,12 +6,16 @@ import pickle
 import random
 import select
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import textwrap
 import time
 import traceback
 from pathlib import Path
+
+from catena import _proxy
 
 REPOSITORY = Path(__file__).parents[2]
 MIB = 1 << 20
@@ -74,3 +78,13 @@ def interpreter(program, *arguments):
     command = [sys.executable, "-uc", textwrap.dedent(prelude) + textwrap.dedent(program), *arguments]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
     return subprocess.Popen(command, preexec_fn=die_with_parent, **pipes)
+
+
+def proxy_process(client):
+    with socket.socket(socket.AF_UNIX) as probe:
+        probe.connect(str(_proxy._socket_path(client._settings)))
+        # The listener's credentials are its starter's, so the proxy is found as the sender of a reply.
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+        get_root_attributes = b"\2\0\0\0\1\1"
+        probe.sendall(get_root_attributes)
+        return struct.unpack("iii", probe.recvmsg(1, 64)[1][0][2])[0]

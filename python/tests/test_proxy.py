@@ -8,7 +8,6 @@ import select
 import shutil
 import signal
 import socket
-import struct
 import subprocess
 import tempfile
 import threading
@@ -16,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support import LEASE_SECONDS, MIB, Child, eventually, interpreter, noise
+from support import LEASE_SECONDS, MIB, Child, eventually, interpreter, noise, proxy_process
 
 import catena
 from catena import _proxy
@@ -26,16 +25,6 @@ from catena import _proxy
 def proxied(lab):
     with catena.Client(read_proxy=True) as client:
         yield client
-
-
-def proxy_process(client):
-    with socket.socket(socket.AF_UNIX) as probe:
-        probe.connect(str(_proxy._socket_path(client._settings)))
-        # The listener's credentials are its starter's, so the proxy is found as the sender of a reply.
-        probe.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
-        get_root_attributes = b"\2\0\0\0\1\1"
-        probe.sendall(get_root_attributes)
-        return struct.unpack("iii", probe.recvmsg(1, 64)[1][0][2])[0]
 
 
 def sessions(lab):
