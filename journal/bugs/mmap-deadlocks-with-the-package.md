@@ -14,6 +14,7 @@
 
 **Still open.** The deadlock can still happen if both threads are busy with other recalls, or if the allocator needs more address space at that moment.
 The mount cannot answer the write-back sooner, because other hosts must see the stores once `munmap` has returned. Only a lease that another process holds, as the read proxy's is, is safe from this.
+Keeping more threads would only raise the number of stuck recalls that it takes, and any allocation on a recall's path can need `mmap_lock`.
 
-**Test.** None for what is left, which depends on the allocator's state.
+**Test.** `test_mmap_does_not_wait_for_its_own_process_beside_other_recalls` is expected to fail. It keeps both threads waiting for another volume's meta server, and uses up the C library's spare stacks. With one such recall, it passes.
 The fix has `test_a_call_that_writes_stores_back_does_not_wait_for_its_own_process` in `testing/regressions/test_package_beside_mappings.py`.

@@ -11,6 +11,10 @@
 **Fix.** A handler of the interpreter is left alone only if the program has installed one in Python, or if it can only pass the signal on to the package's own. Each native handler gets a stand-in of its own, which passes the signal straight on when a later handler calls it, so chained handlers make no loop.
 What remains: the package does not notice an action that native code sets after the last write, or a ninth native handler. And the program's other calls go on while the writes are saved for a native handler.
 
+**What failed.** Linux does not tell a process when a signal's action changes, so we made the package's thread look every 20 ms. With the default restored after a write, it saved the write in 20 of 20 runs if SIGTERM came 100 ms later, and in none of 20 if it came at once.
+It also overwrote the program's own choice, because `sigaction` cannot compare and swap. A loop that switched between the default and `SIG_IGN` found `SIG_IGN` replaced 305 times in 19 million, although the package put back any action that it had displaced by mistake. An ignored SIGTERM would then be fatal, so we undid the change.
+A full fix would have to make each write durable before it returns, which `Client.open(sync=True)` does, or keep unsynced writes in another process. On a healthy cluster the writes at risk are those of about the last 5 s, after which the client syncs by itself.
+
 **Cost.** None.
 
 **Test.** `test_writes_are_saved_before_any_native_handler_of_sigterm` in `testing/regressions/test_python_environments.py`.
