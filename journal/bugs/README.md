@@ -23,12 +23,12 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
+| [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
 | [While a volume is down, its root's owner can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md) | broken promise |
-| [Python: an exit amid writing threads can leave a false report of dropped writes](python-exit-leaves-a-false-report-of-loss.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
@@ -502,6 +502,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a buffer in the file's own mapping deadlocked](python-buffer-in-the-files-own-mapping-deadlocked.md) | hang or crash |
 | [Python: a forked child could hang in its first read](python-child-hung-in-its-first-read.md) | hang or crash |
 | [Python: `put` never returned if its source became shorter](python-put-of-a-shrinking-file-hung.md) | hang or crash |
+| [Python: a program ran on during `os._exit`, and could hang there](python-runs-on-during-os-exit.md) | hang |
 | [Read-ahead blocks a drop of pages, and so every page fault](read-ahead-blocks-a-drop-of-pages.md) | hang |
 | [A read into shared memory that is full never returns](read-into-full-shared-memory-never-returns.md) | hang or crash |
 | [Python: a read into the file's own mapping never ended](read-into-the-files-own-mapping-never-ended.md) | hang or crash |
@@ -634,6 +635,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Punching whole chunks needs room, if the file was ever in a snapshot](punch-of-frozen-chunks-needs-room.md) | broken promise |
 | [A punch writes zeros, and asks for no room](punch-writes-zeros-without-room.md) | broken promise |
 | [Python: an exit by Ctrl-C skipped the flush](python-exit-by-ctrl-c-skipped-the-flush.md) | broken promise |
+| [Python: an exit amid writing threads can leave a false report of dropped writes](python-exit-leaves-a-false-report-of-loss.md) | broken promise |
 | [Python: a forked child could not choose its temporary directory](python-fork-fixed-the-temporary-directory.md) | broken promise |
 | [Python: fsspec ignored `read_proxy`](python-fsspec-ignored-read-proxy.md) | broken promise |
 | [Python: reads failed for good once the proxy's directory was removed](python-reads-failed-once-the-proxys-directory-was-removed.md) | broken promise |

@@ -6,7 +6,19 @@ import threading
 import time
 
 import pytest
-from harness import MIB, PAGE, Lab, Mapping, eventually, expect, in_process, in_thread, known_issue, wait_until, write_file
+from harness import (
+    MIB,
+    PAGE,
+    Lab,
+    Mapping,
+    eventually,
+    expect,
+    in_process,
+    in_thread,
+    known_issue,
+    wait_until,
+    write_file,
+)
 
 
 @pytest.mark.parametrize("call", ["mmap", "munmap"])

@@ -1,4 +1,4 @@
-"""A Python job's other threads and signal handlers, while its exit waits for its writes to become durable."""
+"""A Python job's other threads and signal handlers, while an exit or a finaliser saves its writes."""
 
 import os
 import signal
@@ -6,7 +6,7 @@ import time
 from textwrap import dedent
 
 import pytest
-from harness import Lab, attempt, expect, wait_until, write_file
+from harness import Lab, attempt, expect, known_issue, wait_until, write_file
 
 ENDINGS = {"return": "pass", "os._exit": "os._exit(0)", "SIGTERM": "signal.raise_signal(signal.SIGTERM)"}
 
@@ -30,7 +30,7 @@ def end_while_paused(lab: Lab, program: str, *nodes: str) -> None:
         time.sleep(1)
         lab.signal(signal.SIGCONT, node)
     expect(job.has_ended(30), "the exit hangs")
-    assert job.output() == "ready\nending\n"
+    assert job.result().status in (0, -signal.SIGTERM), job.output()
 
 
 @pytest.mark.parametrize("ending", ENDINGS)
@@ -93,3 +93,23 @@ def test_os_exit_ends_although_a_signal_handler_writes(lab: Lab) -> None:
     lab.up(mounts=1)
     end_while_paused(lab, program, "meta-0")
     assert lab.path(0, "log").read_bytes().startswith(b"line")
+
+
+@known_issue("finaliser-swallows-ctrl-c", sometimes=True)
+def test_ctrl_c_ends_a_job_that_waits_in_a_files_finaliser(lab: Lab) -> None:
+    program = """
+        import contextlib, io
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        log = io.TextIOWrapper(client.open("/log", "wb"), write_through=True)
+        log.write("line")
+        pause()
+        print("ending")
+        with contextlib.suppress(KeyboardInterrupt):
+            (timer := threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT])).start()
+            del log
+            timer.join()
+            client.mkdir("/published")
+    """
+    lab.up(mounts=1)
+    end_while_paused(lab, program, "meta-0")
+    expect(not lab.path(0, "published").exists(), "the job went on after Ctrl-C")
