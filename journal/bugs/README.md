@@ -528,6 +528,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A server's death kills a Python job that does not ignore `SIGPIPE`](sigpipe-kills-a-job-when-a-server-dies.md) | hang or crash |
 | [A slow link from a leader to etcd left no leader](slow-link-to-etcd-left-no-leader.md) | hang or crash |
 | [A slow read of a shared file never returned](slow-read-of-shared-file-never-returned.md) | hang or crash |
+| [A stalled long write held other hosts' appends back without limit](stalled-long-write-holds-appends-back.md) | hang or crash |
 | [One stalled range lease blocked all of a host's recalls](stalled-range-used-up-recall-threads.md) | hang or crash |
 | [A stalled snapshot held up the snapshots of all other trees](stalled-snapshot-held-up-other-trees.md) | hang or crash |
 | [While 512 of a host's calls waited, its `stat` of other files hung](stat-hangs-behind-a-hosts-waiting-calls.md) | hang or crash |

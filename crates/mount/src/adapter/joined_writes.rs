@@ -2,7 +2,7 @@
 //!
 //! This comes before the write has its share of the [memory](crate::memory), since later parts may be holding all of that.
 
-use std::cell::{Cell, LazyCell};
+use std::cell::{Cell, LazyCell, RefCell};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -41,6 +41,19 @@ struct Joining<'work> {
     credit: Cell<Option<Credit>>,
     /// Where the steps have got to.
     written: Cell<u64>,
+    hold: RefCell<Hold>,
+}
+
+/// Whether other hosts' appends wait for the steps.
+enum Hold {
+    Needless,
+    Kept {
+        _long_write: Arc<LongWrite>,
+    },
+    /// They have been let through, because the caller's pages are overdue. This is what [`LongWrite`] resumes with.
+    Lapsed {
+        end_of_file: Option<u64>,
+    },
 }
 
 impl Adapter {
@@ -114,7 +127,8 @@ impl<'work> Joining<'work> {
         memory: &'work Memory,
     ) -> Self {
         let (received, written) = (vec![(part.bytes(), held.clone())], Cell::new(part.transfer.offset));
-        Self { adapter, node, part, call, memory, received, caller: None, credit: Cell::new(None), written }
+        let (credit, hold) = (Cell::new(None), RefCell::new(Hold::Needless));
+        Self { adapter, node, part, call, memory, received, caller: None, credit, written, hold }
     }
 
     fn serve(self, reply: &dyn Fn(u32)) -> Result<bool> {
@@ -228,6 +242,7 @@ impl<'work> Joining<'work> {
             let steps = steps_for_part(progress.written..bytes.end, end, progress.is_append);
             let outcome = self.hold_appends_back(&progress, &steps).and_then(|long_write| {
                 is_at_end_of_file.set(long_write.is_some());
+                self.keep_hold(long_write);
                 self.write_steps(&steps, Some(kind), &answer)
             });
             if let Err(errno) = outcome.inspect_err(|_| split.long_writes.end(&self.part))
@@ -275,6 +290,27 @@ impl<'work> Joining<'work> {
             None => kept.end(part),
         }
         Ok(long_write)
+    }
+
+    fn keep_hold(&self, long_write: Option<Arc<LongWrite>>) {
+        self.hold.replace(long_write.map_or(Hold::Needless, |_long_write| Hold::Kept { _long_write }));
+    }
+
+    /// Lets appends through while the step at `offset` waits for its bytes.
+    fn let_hold_lapse(&self, offset: u64) {
+        if matches!(*self.hold.borrow(), Hold::Kept { .. }) {
+            let end_of_file = self.may_end_by(offset).unwrap_or(true).then_some(offset);
+            self.adapter.split.long_writes.end(&self.part);
+            self.hold.replace(Hold::Lapsed { end_of_file });
+        }
+    }
+
+    /// The next step then fails if it would replace a record.
+    fn resume_hold(&self) -> Result<()> {
+        let Hold::Lapsed { end_of_file } = *self.hold.borrow() else { return Ok(()) };
+        let handle = Handle(self.part.transfer.handle);
+        self.keep_hold(Some(Arc::new(self.adapter.client.begin_long_write(handle, end_of_file).errno()?)));
+        Ok(())
     }
 
     /// Gives one outcome to this request, to the parts that have come after it, and to those that are yet to come.
@@ -372,8 +408,9 @@ impl<'work> Joining<'work> {
             )),
             _ => kind,
         };
-        let is_plain = kind == Some(WriteKind::Offset);
-        let _long_write = is_plain.then(|| self.begin_long_write(&steps, last.bytes().end)).transpose()?;
+        if kind == Some(WriteKind::Offset) {
+            self.keep_hold(self.begin_long_write(&steps, last.bytes().end)?.map(Arc::new));
+        }
         self.write_steps(&steps, kind, &|| ())
     }
 
@@ -402,6 +439,7 @@ impl<'work> Joining<'work> {
         self.credit.set(self.memory.take_for_joining(longest, InodeId(part.header.node), self.call)?);
         for (index, step) in steps.iter().enumerate() {
             let buffer = self.assemble(step, long_append.is_none())?;
+            self.resume_hold()?;
             let bytes = step.start..step.start + buffer.bytes.len() as u64;
             let joined = part.for_bytes(&bytes);
             if index == 0 && steps.len() > 1 {
@@ -505,7 +543,11 @@ impl<'work> Joining<'work> {
             let may_wait = || {
                 // A caller whose pages are slow to come must not keep the memory from other writes.
                 self.credit.take();
-                !self.call.interrupt.is_raised() && (is_patient || began.elapsed() < MAX_WAIT_FOR_CALLER)
+                let is_overdue = began.elapsed() >= MAX_WAIT_FOR_CALLER;
+                if is_overdue {
+                    self.let_hold_lapse(step.start);
+                }
+                !self.call.interrupt.is_raised() && (is_patient || !is_overdue)
             };
             buffer = self
                 .adapter
