@@ -25,6 +25,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
 | [A shared lock from before an upgrade counts as exclusive](inherited-shared-lock-counts-as-exclusive.md) | broken promise |
+| [Before Linux 6.18, a pause ends a job's log although it has lost nothing](log-fails-for-good-on-an-unbuffered-mount.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
