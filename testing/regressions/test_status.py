@@ -92,6 +92,8 @@ def test_a_drive_that_cannot_save_its_records_is_reported(lab: Lab) -> None:
     obstacle = lab.drive("storage-0") / "chains.new"
     assert eventually(lambda: attempt(obstacle.mkdir) is None)
     lab.kill("storage-1")
+    # The warning can come before the manager has noticed, and would then give way to "degraded" for a moment.
+    assert eventually(lambda: lab.status()["health"] == "degraded")
     lab.do("start", "storage-1")
     expect_verdict(lab, "drive_records_unsaved", "warning", 0)
     obstacle.rmdir()
