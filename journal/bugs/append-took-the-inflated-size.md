@@ -13,8 +13,9 @@ An append that still comes at the inflated size, and would set the position, wai
 
 If the call that has the lock is killed while a process with `ulimit -f` waits in a write, it keeps the lock until the host is back. The kernel checks that limit before it sends a request (`generic_write_check_limits` in `fs/read_write.c`).
 
-**What remains.** An append gets past the lock if it waits behind another kind of call, such as a `rename`, or if the serving process is replaced, or over 1,024 such files are open. With `ulimit -f` it then gets `SIGXFSZ`.
+**What remains.** An append gets past the lock if it waits behind another kind of call, such as a `rename`, or if the serving process is replaced, or over 1,024 such files are open. With `ulimit -f` it then gets `SIGXFSZ`, and otherwise `EINTR`.
+`catena-test races --faults expiry` met this behind a truncate that failed. Lowering the size before that refusal was built, and helped in none of 22 runs: the kernel ignores other replies' sizes during a truncate (`FUSE_I_SIZE_UNSTABLE`), and an error carries none.
 
 **Cost.** On a host that has been cut off for eight seconds, calls that need the inode lock of such a file cannot be killed until the host is back, or its mount is stopped.
 
-**Test.** `testing/regressions/test_inflated_size.py`, where `test_an_append_does_not_exceed_the_size_limit_when_the_serving_process_crashes` is expected to fail.
+**Test.** `testing/regressions/test_inflated_size.py`, where `test_an_append_does_not_exceed_the_size_limit_when_the_serving_process_crashes` and `test_an_append_behind_a_truncate_that_fails_gets_the_true_size` are expected to fail.

@@ -73,6 +73,21 @@ def test_appends_on_a_cut_off_host_get_the_true_size(lab: Lab) -> None:
     assert {read_file(lab.path(1, name)) for name in logs} == {b"oldnew"}
 
 
+@known_issue("append-took-the-inflated-size")
+def test_an_append_behind_a_truncate_that_fails_gets_the_true_size(lab: Lab) -> None:
+    lab.up()
+    heal, stale = healer(lab), open_log(lab, "log")
+    log = os.open(lab.path(0, "log"), os.O_RDWR)
+    lab.do("cut", "mount-0")
+    truncate = in_thread(os.ftruncate, stale, 1).settle()
+    call = in_thread(append, log).settle()
+    write_file(lab.path(1, "log"), b"old")
+    wait_until(lambda: remembered_size(log) >= INFLATED_SIZE, "the size is inflated")
+    heal()
+    assert isinstance(truncate.outcome(60), OSError), "the descriptor's write was not dropped"
+    expect((outcome := call.outcome(60)) == 6, f"the append gives {outcome!r}")
+
+
 def append_behind_a_killed_call(lab: Lab, prepare: Callable[[], None]) -> tuple[int, object]:
     """That append gets the inode lock ahead of the mount. Returns its descriptor and its outcome."""
     lab.up()
