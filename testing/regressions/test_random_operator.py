@@ -276,7 +276,7 @@ class Operator:
                 resolution = self.dice.choice(["--merge", "--discard"]) if may_lose_data else "--merge"
                 self.lab.admin("lost-writes", resolution, check=False)
             elif status.get("possibly_diverged"):
-                self.lab.admin("lost-writes", "--discard", check=False)
+                self.lab.admin("lost-writes", "--discard" if may_lose_data else "--merge", check=False)
             elif may_lose_data and (status["unproven"] or status["unavailable"]):
                 self.lab.admin("trust", "--accept-data-loss", check=False)
             elif may_lose_data and "too few of its witnesses" in str(status["warnings"]):
