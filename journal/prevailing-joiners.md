@@ -18,5 +18,16 @@ A fence waits for all of its file's writes, so a complete copy that has the fenc
 
 A `Chain` is stored and cannot gain a field, so the mark is a third stage of a join, behind format level 6.
 
-A joiner that has refused a write takes the chain over, with all the members' other writes. The members are then refilled as ordinary joiners, because a comparison would bring the write back.
+A joiner that has refused a write takes the chain over, with all the members' other writes. The members are then refilled as ordinary joiners.
 If it has refused none, the merge goes on as before.
+
+## A merge that starts over
+
+At first a refusal was only in memory. If the file had been fenced again after the rollback, the joiner copied that fence over its own, and took the write in its next merge.
+
+| Option | Outcome |
+|---|---|
+| Do not copy the later fence | Not built. A fenced host could write again once the joiner had taken over. |
+| Copy its epoch, but keep the older version | Not built. The old member would have committed more than the new one, which the manager takes for lost writes. |
+| Give the kept bytes the fence's version | The scenario passed, but failed when the chunk's copy was lost and the fence's arrived. |
+| The same, and copy fences after all other chunks | Used. A chain takes no fence while it merges, so none can arrive sooner. |

@@ -51,7 +51,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
-| [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
 | [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
 | [An append on a cut-off host took the inflated size for its position](append-took-the-inflated-size.md) | wrong answer |
 | [An asynchronous read beside an append can end inside a record](asynchronous-read-ends-inside-a-record.md) | wrong answer |
@@ -266,6 +265,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`restore table` overlooks servers that were added after the backup](table-restore-overlooks-added-servers.md) | lost data |
 | [A truncate just after a punch let older stores overwrite another host's write](truncate-after-a-punch-let-another-writer-in.md) | lost data |
 | [A partitioned host's truncate emptied the next lock holder's file](truncate-lands-after-its-lock-was-lost.md) | lost data |
+| [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
 | [Two drives that lost a write outvoted the third](two-drives-outvoted-the-third.md) | lost data |
 | [A joiner that replaced a hung member was trusted before it had caught up](unfinished-joiner-was-trusted.md) | lost data |
 | [A failed look at `/proc` made a later part of an append a new call](unreadable-proc-file-changed-a-calls-identity.md) | lost data |

@@ -13,5 +13,6 @@ The chain takes writes again after the first. The second then has nothing newer,
 **Fix.** The last missing copy counts as merged if it reports no version that the members lacked when the chain resumed.
 
 **Cost.** None. A drive that has ever been found to be an old copy does not count, because its list of staged versions proves nothing. Its files need `catena accept`.
+A last copy that has a staged write of its own is kept for `catena lost-writes`, and only `--merge` then ends the doubt. Seed 14 met that case next, because its operator always discarded such a copy.
 
 **Test.** `test_a_doubt_ends_if_the_last_rebooted_drive_returns_after_the_chain_was_written` in `testing/regressions/test_ends_of_doubts.py`.

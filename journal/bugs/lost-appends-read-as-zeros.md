@@ -23,6 +23,8 @@ A file that is restored from a snapshot is dense if its original was.
 **Still open.** Once the file is accepted, lost appends still read as zeros if it has ever had a gap or a hole, or was first written below format level 5.
 Extending it with `ftruncate` after the loss has the same effect. One bit says whether a file is dense (`types/src/in_place.rs`), and other files' short chunks are padded.
 Storing the end of the last gap in its place would let the chunks past it be checked. A later extension would also have to keep the earlier size.
+That has not been built. The `gaps_end` that meta has will not do: it is forgotten beyond 100,000 files and by a restore, and a punched chunk does not raise it. A value that is too low would give `EIO` in intact sparse files.
+Nor can `catena accept` record the lost ranges, because only truncation clears them, so bytes that a later merge or write put back would give `EIO`.
 
 **Test.** `test_lost_appends_give_an_error_in_a_file_that_is_not_dense` in `testing/regressions/test_missed_doubts.py` is expected to fail. The test before it has a restored file.
 `test_synced_appends_that_an_older_copy_lacks_give_an_error` and `test_a_short_chunk_gives_an_error_although_its_drive_was_called_current` in `testing/regressions/test_older_copies.py`.

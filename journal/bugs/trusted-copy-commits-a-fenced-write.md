@@ -1,6 +1,6 @@
 # A trusted copy commits a write that was fenced, and the merge keeps it
 
-**Status:** partly fixed. **Kind:** lost data. **Area:** drives and chains.
+**Status:** fixed. **Kind:** lost data. **Area:** drives and chains.
 
 **How it showed.** A host and a chain's head died during an overwrite that only the head had staged. The file was fenced, read and put in a snapshot.
 Later the chain resumed from that head, and the other members returned. The file and its snapshot then had the dropped write.
@@ -13,9 +13,9 @@ Later the chain resumed from that head, and the other members returned. The file
 
 If that member has rebooted, or the chain has been written since, it must be merged. At format level 6 it then joins as a [prevailing joiner](../prevailing-joiners.md), and refuses a version that is older than its own fence on the file.
 
+The joiner stores each refusal before it copies any later fence. Otherwise a merge that started over would take the write after all.
+
 **Cost.** Until a second missing member returns, or the wait for it ends, the chain has one member and takes no writes. A chain has one more kind of joiner, and a replica one more note.
 
-**Still open.** The write still lands if the file was fenced again after the trust, and the merge starts over after that fence has been copied. The joiner then no longer has its own fence. This was found by reading, and has not been seen on a lab.
-
-**Test.** `test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands` in `testing/regressions/test_changes_in_doubt.py`, and
-`a_prevailing_joiner_refuses_only_a_write_that_its_own_fence_has_ruled_out` in `crates/chain/tests/scenarios/main.rs`. The test after it is expected to fail.
+**Test.** `test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands` in `testing/regressions/test_changes_in_doubt.py`.
+`a_prevailing_joiner_refuses_only_a_write_that_its_own_fence_has_ruled_out` and `a_fenced_write_stays_out_if_the_file_is_fenced_again_and_the_merge_starts_over` in `crates/chain/tests/scenarios/main.rs`.

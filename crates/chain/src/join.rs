@@ -18,7 +18,9 @@
 //! its base, is held until the copy has landed. The tail cannot commit it meanwhile.
 //!
 //! A fence settles all of its file's writes. So if a [prevailing](JoinStage::Prevailing) joiner has a fence but lacks an
-//! earlier write, the chain had dropped that write before it was rolled back. The joiner then keeps its own version.
+//! earlier write, the chain had dropped that write before it was rolled back. The joiner then keeps its own bytes, and
+//! gives them the fence's version, so that they win every later comparison too. It copies fences last, because a later
+//! fence replaces that evidence.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -49,10 +51,13 @@ pub(crate) struct Join {
     caught_up: bool,
     /// The joiner has kept a version that is newer than its source's.
     is_ahead: bool,
-    /// It has kept a version that is older, because the source's is a fenced write.
+    /// It has kept bytes that are older, because the source's is a fenced write.
     has_refused_fenced_write: bool,
     /// The files whose fences a prevailing joiner has taken from the members. Those say nothing of its own chunks.
     copied_fences: BTreeSet<InodeId>,
+    /// The fences that a prevailing joiner will want once all other chunks are settled.
+    postponed_fences: BTreeSet<ChunkId>,
+    is_copying_fences: bool,
     /// An unreconciled replica had no room for a copy. It cannot become a member, but finishes the comparison.
     lacks_room: bool,
     last_nonce: u64,
@@ -138,6 +143,14 @@ impl Join {
         fetches.any(|fetching| fetching.tries >= MAX_TRIES_PER_SOURCE)
     }
 
+    fn postpone_fences(&mut self, is_installing: bool) {
+        self.postponed_fences
+            .extend(self.wanted.extract_if(.., |chunk| chunk.is_fence() && !self.held.contains_key(chunk)));
+        if self.compared_all && self.wanted.is_empty() && self.fetching.is_empty() && !is_installing {
+            (self.wanted, self.is_copying_fences) = (std::mem::take(&mut self.postponed_fences), true);
+        }
+    }
+
     fn new_request(&mut self) -> OutstandingRequest {
         self.last_nonce += 1;
         OutstandingRequest { nonce: self.last_nonce, retry_at: Moment::ZERO }
@@ -154,6 +167,9 @@ impl Replica {
     /// Runs after every step: starts whatever can start, and repeats whatever is overdue.
     pub(crate) fn continue_join(&mut self, step: &mut Step) {
         let Some(mut join) = self.per_version.join.take() else { return };
+        if self.is_prevailing() && !join.is_copying_fences {
+            join.postpone_fences(!self.installing.is_empty());
+        }
         self.start_fetches(step, &mut join);
         // The request after the last page gets the heirs dropped, so it waits until the rest is on the disk.
         let has_room = if self.keeps_heirs_during_copy() {
@@ -263,12 +279,15 @@ impl Replica {
             && offered < fence
             // Otherwise the joiner may lack the write because an earlier rollback lost it.
             && offered.chain.last_rollback() == fence.chain.last_rollback()
-            && step.index.state(chunk).is_some_and(|own| own.version < offered)
+            && let Some(own) = step.index.state(chunk).filter(|own| own.version < offered)
             && !self.pending.contains_key(&chunk)
             && !join.held.contains_key(&chunk)
         {
             (join.is_ahead, join.has_refused_fenced_write) = (true, true);
-            return;
+            let state = Some(ChunkState { version: fence, overwrites: Vec::new(), ..own });
+            let (scope, payload) = (CopyScope::Since(fence), Payload::default());
+            self.installing.insert(chunk);
+            return step.actions.push(Action::Install { chunk, state, scope, payload });
         }
         join.copied_fences.extend((is_prevailing && chunk.is_fence()).then_some(chunk.inode));
         self.installing.insert(chunk);

@@ -360,16 +360,30 @@ fn a_prevailing_joiner_refuses_only_a_write_that_its_own_fence_has_ruled_out() {
     }
 }
 
-// Known issue: trusted-copy-commits-a-fenced-write
 #[test]
-#[should_panic(expected = "the fenced write has landed")]
-fn a_prevailing_joiner_that_has_copied_a_later_fence_refuses_the_write_again() {
-    let mut rig = rolled_back_after_a_fence_of(CHUNK.inode);
-    submit_fence(&mut rig, CHUNK.inode, 3);
-    for _ in 0..2 {
+fn a_fenced_write_stays_out_if_the_file_is_fenced_again_and_the_merge_starts_over() {
+    for is_copy_lost in [false, true] {
+        let mut rig = rolled_back_after_a_fence_of(CHUNK.inode);
+        submit_fence(&mut rig, CHUNK.inode, 3);
+        if is_copy_lost {
+            rig.hold = |envelope| matches!(envelope.message, Message::Copy { chunk: CHUNK, .. });
+        }
         compare_with_the_old_head(&mut rig, Prevailing);
+        rig.network.clear();
+        rig.release();
+        rig.restart(1);
+        compare_with_the_old_head(&mut rig, Prevailing);
+        assert!(rig.notes(1).contains(&Note::Ahead), "the fenced write has landed");
+        let fence = ChunkId::fence_of(CHUNK.inode);
+        assert_eq!(rig.drives[1].committed[&fence].0.fence, Epoch(3));
+
+        rig.chain.unreconciled = vec![TargetId(0)];
+        rig.publish(&[1], Some((0, Live)), &[]);
+        rig.pass(SECOND);
+        assert_eq!(rig.notes(0), [Note::CaughtUp]);
+        rig.publish(&[1, 0], None, &[]);
+        assert_eq!((rig.read(1), rig.read(0)), (data("old"), data("old")));
     }
-    assert!(rig.notes(1).contains(&Note::FencedWriteRefused), "the fenced write has landed");
 }
 
 #[test]
