@@ -27,7 +27,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
 | [A shared lock from before an upgrade counts as exclusive](inherited-shared-lock-counts-as-exclusive.md) | broken promise |
-| [Before Linux 6.18, a pause ends a job's log although it has lost nothing](log-fails-for-good-on-an-unbuffered-mount.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
@@ -610,6 +609,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |
 | [The last drop of mapped pages made an upgrade stop all calls for a second](last-drop-stalls-an-upgrade.md) | broken promise |
 | [Another host's `ls -l` made a cut-off host's LMDB readers fail](listing-failed-a-cut-off-hosts-lmdb.md) | broken promise |
+| [Before Linux 6.18, a pause ends a job's log although it has lost nothing](log-fails-for-good-on-an-unbuffered-mount.md) | broken promise |
 | [An outage of meta for over 30 s made `stat` and reads give `ESTALE`](long-outage-gives-estale.md) | broken promise |
 | [The loss of one of three racks stalls calls for 5 s, not 3](loss-of-one-rack-stalls-five-seconds.md) | broken promise |
 | [A lost block failed the writes around it](lost-block-failed-the-writes-around-it.md) | broken promise |

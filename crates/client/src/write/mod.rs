@@ -215,10 +215,10 @@ impl Client {
         let file = self.core.handles.writable(handle)?;
         self.core.check_running()?;
         let mut state = file.inode.state.lock();
-        if let Err(error) = file.check_writes(&state)
-            && (file.options.sync
-                || file.check_appends(&state).is_err()
-                || !Guard::unlocked(&mut state, is_plain_append))
+        let earlier = file.check_writes(&state);
+        let resumes_a_log = earlier.is_err();
+        if let Err(error) = earlier
+            && (file.check_appends(&state).is_err() || !Guard::unlocked(&mut state, is_plain_append))
         {
             file.record_report(&state);
             return Err(error);
@@ -233,10 +233,19 @@ impl Client {
                 file.record_write_error(error);
             }
         })?;
-        if file.options.sync {
+        if file.options.sync && resumes_a_log {
+            self.sync_resumed_append(&file).map_err(Error::after_partial_change)?;
+        } else if file.options.sync {
             self.sync_own_writes(handle)?;
         }
         self.core.check_running().map(|()| value)
+    }
+
+    /// For a mount that buffers no writes. The program has asked for no sync, so the loss that it knows of is not reported again.
+    fn sync_resumed_append(&self, file: &OpenFile) -> Result<()> {
+        let state = &mut file.lock_in_valid_session()?;
+        self.core.committing(&file.inode, state, Core::sync_and_tell_meta)?;
+        file.check_appends(state)
     }
 }
 
