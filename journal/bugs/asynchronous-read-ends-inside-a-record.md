@@ -16,6 +16,6 @@ Refusing such a read with `EINTR` was built first. It refused 199 reads in the s
 To end that other read at the old size would be a false end of file.
 Beside an overwrite, the read can have [the new bytes and the old length](cut-read-mixes-new-bytes-with-an-old-length.md).
 
-**Cost.** Such a read gives `EINTR` if a chunk ends between that size and the end of its requests.
+**Cost.** Such a read gives `EINTR` if a chunk ends between that size and the end of its requests, and the file outgrows them only after that chunk has been read.
 
 **Test.** `test_an_asynchronous_read_beside_an_append_ends_between_records` in `testing/regressions/test_split_reads.py`. Its case `submission` is expected to fail.

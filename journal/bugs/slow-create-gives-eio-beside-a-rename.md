@@ -14,4 +14,4 @@ Repeating the create would have been simpler, but one call would then make the n
 
 **Cost.** The room of a file that is deleted in that race comes back up to 5 s later, when meta reminds its holders. A failover of meta within the same race can still fail the call, because the client cannot claim a hold that it does not know of.
 
-**Test.** `test_a_create_succeeds_although_its_name_is_replaced_before_the_reply_arrives` in `testing/regressions/test_late_replies.py`.
+**Test.** `test_a_create_succeeds_although_its_name_is_replaced_before_the_reply_arrives` in `testing/regressions/test_late_replies.py`. Without the fix it fails in about two runs of three.

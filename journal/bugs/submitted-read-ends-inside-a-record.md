@@ -1,6 +1,6 @@
 # An asynchronous read can end inside a record that is appended after its submission
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A host submitted a read of 32 MiB on a log of 1,300,000 bytes. While the read waited for the storage servers, another host appended 16,000,000 bytes.
 
@@ -19,7 +19,12 @@ Without the append, or with requests of 1 MiB and no truncate, it gives 1,300,00
 - By default the kernel rounds the read up to 24 MiB, but a request holds 16 MiB. The second request meets the old end of the file at once, and the first is filled after the append.
 - A truncate on another host does not lower the kernel's size, so the old size is one that the file no longer has.
 
-**Fix.** None has been tried.
+**Fix.** A full request that has the remembered end of the file, or comes just before the one that has it, gathers the requests after it. If the file has grown past them all, the read ends at the remembered size.
 
-**Test.** `test_a_long_asynchronous_read_ends_between_records` and `test_an_asynchronous_read_gets_whole_records_after_a_truncate` in `testing/regressions/test_costs_of_split_reads.py` are expected to fail.
-They can pass on a slow machine, where meta relays the read before the append.
+**Cost.** Those last requests are served in turn. A read of exactly 16 MiB looks the same, and gets `EINTR` if a write crosses the old end meanwhile.
+
+**Still open** after another host's truncate. By reading, it is also open for a read that reaches the end of the file after its first request, if the kernel is still pinning that part's buffer when the one before is served.
+
+**Test.** `test_a_long_read_ends_between_records_although_the_log_outgrows_it` in `testing/regressions/test_long_cut_reads.py`. Its two larger files may meet that race.
+In `testing/regressions/test_costs_of_split_reads.py`, `test_an_asynchronous_read_gets_whole_records_after_a_truncate` is expected to fail.
+`test_a_long_asynchronous_read_ends_between_records` now passes, unless the append comes [before the first request](asynchronous-read-ends-inside-a-record.md).

@@ -22,14 +22,7 @@ from harness.transfers import address
 from test_split_calls import buffer_with_late_tail, up
 
 
-@pytest.mark.parametrize(
-    "event",
-    [
-        "none",
-        pytest.param("crash", marks=known_issue("mount-writes-to-a-readers-memory")),
-        pytest.param("remount", marks=known_issue("mount-writes-to-a-readers-memory")),
-    ],
-)
+@pytest.mark.parametrize("event", ["none", "crash", "remount"])
 def test_a_read_fills_only_the_buffers_that_it_was_given(lab: Lab, event: str) -> None:
     """Linux copies a vector when its call begins, so a later change to it has no effect."""
     up(lab, length := 2 * MIB, mounts=3)

@@ -54,11 +54,13 @@ impl Adapter {
         let may_tear = split.limits.may_go_on(size)
             && !part.bytes().end.is_multiple_of(CHUNK)
             && !self.client.is_immutable(InodeId(part.header.node));
+        let may_be_cut = remembered.is_some_and(|size| split.limits.may_be_cut_after(part.bytes(), size));
         // The kernel would turn the error of a synchronous call's later part into a short count.
         let may_end_early = || !split.is_busy(&part);
         // A short request is seldom a part. One that meets the end of the file needs no look at its caller.
         let mut alone = None;
-        if progress.is_none() && !(split.limits.gathers(&part) && (may_tear || may_end_early())) {
+        if progress.is_none() && !(split.limits.gathers(&part) && (may_tear || may_be_cut || may_end_early()))
+        {
             let filled = self.read_alone(part, call, memory)?;
             if !may_tear || filled.length() < size as usize {
                 return Ok(filled);
@@ -75,7 +77,7 @@ impl Adapter {
             (Seen::NotFound(Submission::Pinning), None) if may_tear => Err(Errno::IO),
             (Seen::NotFound(submission), None) if !is_synchronous(&part) => {
                 let remembered = remembered.filter(|_| submission != Submission::Hidden);
-                if may_tear {
+                if may_tear || may_be_cut {
                     return self.read_for_followers(part, remembered, call, memory);
                 }
                 split.queue.leave(&part);
@@ -124,7 +126,8 @@ impl Adapter {
         filled.parts = reader.take(part.transfer.size as usize, |step| {
             filled = self.fetch(part, step.clone(), call, memory)?;
             if let Some(Cut { end, size }) = cut
-                && step.start + filled.length() as u64 == end
+                && size < step.end
+                && step.start + filled.length() as u64 == step.end
                 && self.client.size(InodeId(part.header.node)).errno()? > end
             {
                 // The read would have the start of that write, and a length from before it.
@@ -142,7 +145,7 @@ impl Adapter {
     }
 
     /// An earlier process may have served the start of this chunk. If the file has changed since, the caller is given that
-    /// start again, from the present version.
+    /// start again, from the present version. If it has altered its vector meanwhile, the call ends short instead.
     fn begin_reading(
         &self,
         part: Part,
@@ -158,7 +161,7 @@ impl Adapter {
         let present = self.read_step(part.for_bytes(&served), &mut reader, call, memory)?.joined();
         // Opened while the caller is sure to wait, so that an inspection which is given up cannot write to its next program.
         let open = move || File::options().write(true).open(format!("/proc/{}/mem", part.header.pid)).ok();
-        let is_inherited = self.split.progress.is_inherited(waiting.id);
+        let is_inherited = self.split.progress.is_inherited_unchanged(waiting);
         let (buffers, waiting) =
             (is_inherited.then(|| self.inspections.run(part.header, open)).flatten(), waiting.clone());
         let bring_up_to_date = move || {

@@ -4,8 +4,10 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use catena_types::xxh3::xxh3_64;
 use rustix::io::{Errno, Result};
 use rustix::param::page_size;
+use zerocopy::IntoBytes;
 
 use super::MAX_DATA_BYTES;
 
@@ -32,6 +34,11 @@ impl Segments {
 
     pub fn length(&self) -> u64 {
         self.segments.iter().map(|[_, length]| length).sum()
+    }
+
+    /// A hash of the addresses and the lengths.
+    pub fn digest(&self) -> u64 {
+        xxh3_64(self.segments.as_bytes())
     }
 
     /// The bytes that each of the call's requests holds. The kernel ends one at `max_pages` pages or [`MAX_DATA_BYTES`].

@@ -66,6 +66,11 @@ impl WaitingCall {
         self.segments.copy(offset - self.bytes.start, into)
     }
 
+    /// It changes if the program alters the call's vector, of which the kernel has its own copy.
+    pub fn digest_of_buffers(&self) -> u64 {
+        self.segments.digest()
+    }
+
     /// Replaces what a read's buffers hold for `offset` and after. Call it only in an inspection.
     pub fn replace(&self, memory: &File, offset: u64, bytes: &[u8]) -> Option<()> {
         self.segments.replace(memory, offset - self.bytes.start, bytes).ok()

@@ -40,7 +40,7 @@ use self::glances::Glances;
 use self::long_writes::LongWrites;
 use self::progress::ProgressTable;
 use self::queue::Queue;
-use self::steps::{Cut, StepReader};
+use self::steps::{Cut, MAX_STEP, StepReader};
 use self::unfinished::UnfinishedWrites;
 use crate::fuse::abi::{InHeader, READ_LOCKOWNER, TransferIn, WRITE_CACHE, opcode};
 use crate::fuse::{Device, Kills, MAX_DATA_BYTES, MAX_PARTIAL_PAGES, Request};
@@ -185,13 +185,28 @@ impl PartLimits {
     /// For the requests of an asynchronous read. The kernel ends such a read at its remembered size, but rounds the length up to
     /// whole requests.
     pub fn reader(self, bytes: Range<u64>, remembered_size: Option<u64>) -> StepReader {
-        let (Range { start, end }, unit) = (bytes, (self.max_pages * self.page.bytes()) as u64);
+        let (Range { start, end }, unit) = (bytes, self.rounding_unit());
+        // If a unit is longer than a request, these may be only some of their call's requests.
+        let may_be_partial =
+            unit > MAX_STEP && end - start >= MAX_STEP && (end - start).is_multiple_of(MAX_STEP / 2);
         let explains = |&size: &u64| {
-            size < end && size.saturating_sub(start).checked_next_multiple_of(unit) == Some(end - start)
+            let is_rounded = size.saturating_sub(start).checked_next_multiple_of(unit) == Some(end - start);
+            size < end && (is_rounded || (may_be_partial && start < size && end - size < unit))
         };
         let mut reader = StepReader::new(start..end);
         reader.cut = remembered_size.filter(explains).map(|size| Cut { end, size });
         reader
+    }
+
+    /// Whether the kernel may have ended the read just after this part, which then cannot tell that without the next ones.
+    pub fn may_be_cut_after(self, part: Range<u64>, remembered_size: u64) -> bool {
+        self.rounding_unit() > MAX_STEP
+            && part.start < remembered_size
+            && remembered_size < part.end.saturating_add(MAX_STEP)
+    }
+
+    fn rounding_unit(self) -> u64 {
+        (self.max_pages * self.page.bytes()) as u64
     }
 
     /// Whether a call with a single buffer can.

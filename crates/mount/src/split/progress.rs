@@ -37,6 +37,9 @@ pub struct Progress {
     /// The file may have ended at `written`.
     #[serde(deserialize_with = "or_default")]
     pub is_at_end_of_file: bool,
+    /// [`WaitingCall::digest_of_buffers`], when the call was first seen.
+    #[serde(deserialize_with = "or_default")]
+    buffers: u64,
 }
 
 fn or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(rest: D) -> Result<T, D::Error> {
@@ -61,6 +64,7 @@ impl Progress {
             answered: 0,
             is_miscounted: false,
             is_at_end_of_file: false,
+            buffers: call.digest_of_buffers(),
         }
     }
 }
@@ -70,8 +74,8 @@ pub struct ProgressTable {
     calls: Mutex<HashMap<u32, Entry>>,
     /// Spares the other requests the lock.
     has_any: AtomicBool,
-    /// The calls that an earlier process began to serve.
-    inherited: Vec<CallId>,
+    /// The calls that an earlier process began to serve, with the digests of their buffers.
+    inherited: Vec<(CallId, u64)>,
     records: Records,
 }
 
@@ -89,7 +93,7 @@ impl ProgressTable {
             records.inherit(SPLIT_CALL).map(|found| found.map(entry)).collect::<Result<_, _>>()?;
         Ok(Self {
             has_any: AtomicBool::new(!calls.is_empty()),
-            inherited: calls.values().map(|entry| entry.progress.call).collect(),
+            inherited: calls.values().map(|entry| (entry.progress.call, entry.progress.buffers)).collect(),
             calls: Mutex::new(calls),
             records: records.clone(),
         })
@@ -112,7 +116,12 @@ impl ProgressTable {
     }
 
     pub fn is_inherited(&self, call: CallId) -> bool {
-        self.inherited.contains(&call)
+        self.inherited.iter().any(|&(inherited, _)| inherited == call)
+    }
+
+    /// Whether an earlier process began to serve this call, and saw the same buffers.
+    pub fn is_inherited_unchanged(&self, call: &WaitingCall) -> bool {
+        self.inherited.contains(&(call.id, call.digest_of_buffers()))
     }
 
     pub fn take_reader(&self, progress: &Progress) -> Option<StepReader> {
