@@ -10,6 +10,6 @@
 
 **Fix.** From level 6 the command first [records the missing chunks](status-omits-accepted-losses.md). An accepted file that has one gets dropped writes too (`meta/src/volume/doubts.rs`).
 
-**Cost.** To move such a file aside, first run `sync FILE`, which reports the loss. Accepting it changes its modification time.
+**Cost.** To move such a file aside, first run `sync FILE`, which reports the loss. That is needed even if a later merge brings its bytes back. Accepting it changes its modification time.
 
 **Test.** `test_a_closed_file_that_lacks_bytes_is_not_published_silently` in `testing/regressions/test_accepted_losses.py`.

@@ -9,6 +9,7 @@
 **Cause.** The `store` above the file's sections was the default of every command's `--store` (`catena/src/settings/mod.rs`). A restore took it for any volume, and even if `[meta]` or `[manager]` named another.
 
 **Fix.** A restore takes the store that the file gives to its nodes. If the file's meta server serves another volume, the command changes nothing and asks for `--store`.
+At first that also refused `volume-1.toml`, whose unit gives the volume as a flag, so the name of the file counts too.
 
 **Cost.** That flag is needed even if the two volumes share a store.
 

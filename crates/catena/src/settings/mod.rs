@@ -117,7 +117,9 @@ impl Settings {
     /// The store that the file gives the meta servers of this volume. Another volume's have a file of their own.
     pub fn store_of_volume(&self, volume: u16) -> Option<Location> {
         let value = |key| self.values("meta", key)?.first();
-        let served = value("volume").map_or(Some(0), |it| it.parse().ok())?;
+        // `catena-meta@N` passes its volume as a flag, and reads volume-N.toml.
+        let named = || self.path.file_stem()?.to_str()?.strip_prefix("volume-")?.parse().ok();
+        let served = named().or_else(|| value("volume")?.parse().ok()).unwrap_or(0);
         value("store").filter(|_| served == volume)?.parse().ok()
     }
 

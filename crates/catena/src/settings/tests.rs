@@ -34,6 +34,17 @@ fn a_flag_overrides_a_section_which_overrides_the_top() {
 }
 
 #[test]
+fn a_files_store_is_that_of_one_volume() {
+    for (path, more, volume) in
+        [("catena.toml", "", 0), ("catena.toml", "[meta]\nvolume = 2", 2), ("volume-1.toml", "", 1)]
+    {
+        let text = format!("store = '/store'\n{more}");
+        let file = Settings::parse(path.as_ref(), &text, &Arguments::command()).unwrap();
+        assert_eq!(Vec::from_iter((0..3).filter(|&it| file.store_of_volume(it).is_some())), [volume]);
+    }
+}
+
+#[test]
 fn each_slip_is_named_with_its_line_and_what_would_do() {
     for (text, message) in [
         ("\n[storage", "line 2: this is not TOML"),
