@@ -15,7 +15,7 @@ It takes the addresses from the vector as it is by then, and not from the kernel
 
 **Cost.** One hash of the vector for each split call.
 
-**Still open.** The mount cannot see the kernel's copy of the vector. So it still uses the wrong addresses if the program alters the vector before the first part is served.
+**Still open.** The mount cannot see the kernel's copy of the vector. So it still uses the wrong addresses if the program alters the vector before the first part is served, or if release 0.2.0 served that part, since it keeps no hash.
 Never writing would end that, but an ordinary read that a takeover meets would then return a short count, which programs take for the end of the file.
 
 **Test.** None for what is still open, which has not been reproduced. The fix has `test_a_read_fills_only_the_buffers_that_it_was_given` in `testing/regressions/test_costs_of_split_reads.py`.

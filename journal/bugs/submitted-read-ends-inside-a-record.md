@@ -21,10 +21,12 @@ Without the append, or with requests of 1 MiB and no truncate, it gives 1,300,00
 
 **Fix.** A full request that has the remembered end of the file, or comes just before the one that has it, gathers the requests after it. If the file has grown past them all, the read ends at the remembered size.
 
-**Cost.** Those last requests are served in turn. A read of exactly 16 MiB looks the same, and gets `EINTR` if a write crosses the old end meanwhile.
+We also tried taking any full request near the remembered end for a part of a cut read. That covered larger files, but a tester showed that it gave a read of exactly 16 MiB new bytes with the old length, so we undid it.
 
-**Still open** after another host's truncate. By reading, it is also open for a read that reaches the end of the file after its first request, if the kernel is still pinning that part's buffer when the one before is served.
+**Cost.** Those last requests are served in turn. Reads that are exactly 24 or 48 MiB long together look the same as a cut one, so they can meet [its faults](cut-read-mixes-new-bytes-with-an-old-length.md).
 
-**Test.** `test_a_long_read_ends_between_records_although_the_log_outgrows_it` in `testing/regressions/test_long_cut_reads.py`. Its two larger files may meet that race.
+**Still open** after another host's truncate, and if the file ends 32 MiB or more past the read's start. By reading, it is also open if the kernel is still pinning the second part's buffer when the first is served.
+
+**Test.** `test_a_long_read_ends_between_records_although_the_log_outgrows_it` in `testing/regressions/test_long_cut_reads.py`. Its largest file is expected to fail.
 In `testing/regressions/test_costs_of_split_reads.py`, `test_an_asynchronous_read_gets_whole_records_after_a_truncate` is expected to fail.
-`test_a_long_asynchronous_read_ends_between_records` now passes, unless the append comes [before the first request](asynchronous-read-ends-inside-a-record.md).
+`test_a_long_asynchronous_read_ends_between_records` now passes, unless its buffer is slow to pin.

@@ -1,5 +1,6 @@
 """By default the kernel rounds an asynchronous read up to 24 MiB, although a request holds only 16 MiB."""
 
+import mmap
 import os
 
 import pytest
@@ -15,13 +16,10 @@ from harness import (
     write_file,
 )
 
-# The kernel may still be pinning the buffer of the part that has the end of the file.
-MAY_RACE = known_issue("submitted-read-ends-inside-a-record", sometimes=True)
+LATER_PART = known_issue("submitted-read-ends-inside-a-record", sometimes=True)
 
 
-@pytest.mark.parametrize(
-    "size", [1_300_000, pytest.param(20_000_000, marks=MAY_RACE), pytest.param(40_000_000, marks=MAY_RACE)]
-)
+@pytest.mark.parametrize("size", [1_300_000, 20_000_000, pytest.param(40_000_000, marks=LATER_PART)])
 def test_a_long_read_ends_between_records_although_the_log_outgrows_it(lab: Lab, size: int) -> None:
     lab.up()
     (here, there), record = lab.paths("log"), b"r" * 15_000_000
@@ -29,8 +27,10 @@ def test_a_long_read_ends_between_records_although_the_log_outgrows_it(lab: Lab,
     descriptor = os.open(here, os.O_RDONLY | os.O_DIRECT)
     for server in lab.servers():
         lab.do("cut", "mount-0", "--from", server)
-    reading = in_thread(lambda: AsyncIo.read(descriptor, 96 * MIB, 0).wait())
-    wait_until(lambda: reading.has_ended() or calls_in_progress(lab, "mount-0") > 1, "the parts are served")
+    buffer = mmap.mmap(-1, 64 * MIB)
+    buffer[:] = bytes(len(buffer))  # So that the kernel pins it at once.
+    reading = in_thread(lambda: AsyncIo(AsyncIo.READ, descriptor, buffer, 0).wait())
+    wait_until(lambda: reading.has_ended() or calls_in_progress(lab, "mount-0") > 0, "the read has arrived")
     reading.settle(0.3)
     write_file(there, record, size)
     write_file(there, record, size + len(record))

@@ -186,12 +186,8 @@ impl PartLimits {
     /// whole requests.
     pub fn reader(self, bytes: Range<u64>, remembered_size: Option<u64>) -> StepReader {
         let (Range { start, end }, unit) = (bytes, self.rounding_unit());
-        // If a unit is longer than a request, these may be only some of their call's requests.
-        let may_be_partial =
-            unit > MAX_STEP && end - start >= MAX_STEP && (end - start).is_multiple_of(MAX_STEP / 2);
         let explains = |&size: &u64| {
-            let is_rounded = size.saturating_sub(start).checked_next_multiple_of(unit) == Some(end - start);
-            size < end && (is_rounded || (may_be_partial && start < size && end - size < unit))
+            size < end && size.saturating_sub(start).checked_next_multiple_of(unit) == Some(end - start)
         };
         let mut reader = StepReader::new(start..end);
         reader.cut = remembered_size.filter(explains).map(|size| Cut { end, size });

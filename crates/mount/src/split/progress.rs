@@ -119,9 +119,9 @@ impl ProgressTable {
         self.inherited.iter().any(|&(inherited, _)| inherited == call)
     }
 
-    /// Whether an earlier process began to serve this call, and saw the same buffers.
+    /// Whether an earlier process began to serve this call, and saw the same buffers. Release 0.2.0 leaves a digest of zero.
     pub fn is_inherited_unchanged(&self, call: &WaitingCall) -> bool {
-        self.inherited.contains(&(call.id, call.digest_of_buffers()))
+        [call.digest_of_buffers(), 0].iter().any(|&digest| self.inherited.contains(&(call.id, digest)))
     }
 
     pub fn take_reader(&self, progress: &Progress) -> Option<StepReader> {
