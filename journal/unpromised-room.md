@@ -25,7 +25,7 @@ Each was then forced in a test. Only the chosen options were built, except where
 | | **None on a nearly full cluster** | Chosen. It costs only time. |
 | The margin | Deny it to writes into sparse chunks | Only the drives know which bytes a chunk has. |
 | | Take preallocations off it | Not enough: sparse writes then use it up, and padded chunks cannot be overwritten. |
-| | **That, and an inner margin for preallocated files** | Chosen. The first version still refused them, since replaced bytes stay on a drive for some tenths of a second. So a shortage must now last 2 s. |
+| | **That, and an inner margin for preallocated files** | Chosen. The first version still refused them, since replaced bytes stay on a drive for some tenths of a second. So they are now refused only once a shortage has lasted 2 s. |
 | Rests | A larger reserve | Enough writers exceed any reserve. |
 | | Drives count each short chunk as whole | Small files would be refused room that they were promised. |
 | | Copy the chunk before buffering, if its chain is nearly full | Misses the writes that were accepted before the host knew. |

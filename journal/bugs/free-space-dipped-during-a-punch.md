@@ -12,8 +12,8 @@ Meta refused at once every waiting write that did not fit the latest figure. The
 By the code, a drive could also refuse a chunk that needed the space being punched.
 
 **Fix.** A drive counts space as free while it is being allocated or punched, and a write that needs it waits for the punch.
-Meta refuses a write only if it has fitted none of the last 2 s of figures, because overwrites cause such dips too.
+Meta refuses a write only if it has fitted none of the last 0.8 s of figures, because overwrites cause such dips too. For a preallocated file that time is 2 s.
 
-**Cost.** The first refusals on a cluster that has just filled come up to 2 s later.
+**Cost.** The first refusals on a cluster that has just filled come that much later. With 2 s for all files, a test that overfills a cluster 15 times took 160 s instead of 121.
 
 **Test.** `space_stays_free_while_it_goes_back_to_the_file_system` in `crates/chunks/src/tests/free_space.rs`, and `a_write_is_refused_only_once_a_shortage_has_lasted` in `crates/meta/src/volume/tests/room.rs`.

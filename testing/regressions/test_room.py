@@ -208,12 +208,36 @@ def test_a_pause_of_a_server_does_not_fill_a_preallocations_room_with_second_cop
     writing.result(120)
 
 
-def test_a_preallocation_that_is_being_filled_leaves_other_files_the_rest_of_the_room(lab: Lab) -> None:
+def begin_to_fill_a_preallocation(lab: Lab) -> None:
     up(lab)
     os.posix_fallocate(file := create(lab.path(0, "reserved")), 0, 860 * MIB)
     for _ in range(50):
         os.write(file, bytes(CHUNK))
     eventually(lambda: not free_bytes(lab), 3)  # Until the next commit, those chunks count twice.
+
+
+def test_a_preallocation_that_is_being_filled_leaves_other_files_the_rest_of_the_room(lab: Lab) -> None:
+    begin_to_fill_a_preallocation(lab)
+    expect_room(create(lab.path(1, "other")), 50)
+
+
+def kill_a_host_that_fills_a_preallocation(lab: Lab) -> None:
+    begin_to_fill_a_preallocation(lab)
+    lab.kill("mount-0")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's session expires")
+    time.sleep(1)  # The manager hears of it.
+
+
+def test_small_files_can_be_written_after_a_host_has_died_while_filling_a_preallocation(lab: Lab) -> None:
+    kill_a_host_that_fills_a_preallocation(lab)
+    outcome = attempt(write_file, lab.path(1, "small"), b"small", seconds=60)
+    expect(outcome is None, f"writing a small file gives {outcome!r}")
+
+
+# On a slow machine the host commits before it is killed.
+@known_issue("filling-a-preallocation-refused-other-writes", sometimes=True)
+def test_a_host_that_died_while_filling_a_preallocation_leaves_other_files_their_room(lab: Lab) -> None:
+    kill_a_host_that_fills_a_preallocation(lab)
     expect_room(create(lab.path(1, "other")), 50)
 
 

@@ -27,6 +27,10 @@ pub struct RoomClaim {
     /// Some of `preallocated_bytes` may be on the drives already, and counts twice until its owner commits.
     #[serde(default)]
     pub is_filling_preallocations: bool,
+    /// The part of `preallocated_bytes` for files that expired hosts were writing. It can count twice for an hour, so it does
+    /// not come off the margin.
+    #[serde(default)]
+    pub lapsed_preallocated_bytes: u64,
 }
 
 /// The manager's answer to a [`RoomClaim`].

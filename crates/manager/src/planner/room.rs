@@ -113,7 +113,9 @@ impl Planner {
         };
         let highest = limit_bytes.max(claim.limit_bytes).max(claim.promised_bytes);
         self.claims.latest.insert(claim.volume, (RoomClaim { limit_bytes: highest, ..claim }, now));
-        let unpreallocated = free.saturating_sub(self.claims.sum(|it| it.preallocated_bytes));
+        let unpreallocated = free.saturating_sub(
+            self.claims.sum(|it| it.preallocated_bytes.saturating_sub(it.lapsed_preallocated_bytes)),
+        );
         let uncontested = unpreallocated.saturating_sub(withheld_bytes).saturating_sub(promised_by_others);
         let inner_margin = margin / INNER_MARGIN_DIVISOR;
         let margin_within = |bytes: u64| bytes.min(margin).saturating_sub(inner_margin) / 2;

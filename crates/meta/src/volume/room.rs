@@ -35,6 +35,8 @@ const MAX_STANDSTILL: Duration = Duration::from_secs(60);
 const DELETIONS_SHOW_WITHIN: Duration = Duration::from_millis(1500);
 /// The free space dips for less than this while drives hold both versions of overwritten bytes.
 const DIPS_END_WITHIN: Duration = Duration::from_secs(2);
+/// Only a preallocated file waits out a longer dip than this, because the wait also delays every true refusal.
+const USUAL_DIP: Duration = Duration::from_millis(800);
 /// No write is refused on the strength of an older figure. It waits instead.
 const MAX_FIGURE_AGE: Duration = Duration::from_secs(5);
 /// For this long, appends that a full drive has refused are placed again.
@@ -186,7 +188,19 @@ impl Volume {
             wished_bytes: self.room.wished_bytes(),
             has_unknown_promises: self.room.inherited.iter().any(has_live_owner),
             is_filling_preallocations: !self.room.filling.is_empty(),
+            lapsed_preallocated_bytes: self.lapsed_preallocated_bytes(),
         }
+    }
+
+    fn lapsed_preallocated_bytes(&self) -> u64 {
+        if self.tree.preallocations.is_empty() {
+            return 0;
+        }
+        let has_lapsed = |&&(inode, client): &&(InodeId, ClientId)| {
+            self.tree.is_expired(client) && self.may_have_unsynced_writes(inode, client)
+        };
+        let files = BTreeSet::from_iter(self.tree.writers.iter().filter(has_lapsed).map(|&(inode, _)| inode));
+        files.into_iter().map(|inode| self.quota_ledger.preallocated_to(inode)).fold(0, u64::saturating_add)
     }
 
     /// Takes the manager's answer. Waiting calls are attempted again at the next tick.
@@ -291,6 +305,7 @@ impl Volume {
                 .saturating_add(room.withheld_bytes);
             bytes <= self.unallocated_bytes(Room { available_bytes, ..room }).saturating_add(margin(room))
         };
+        let dip = if ledger.once_preallocated.contains(&inode) { DIPS_END_WITHIN } else { USUAL_DIP };
         let may_be_coming = bytes <= limit.max(self.unallocated_bytes(room))
             && now - ledger.last_promise < MAX_WAIT
             || self.would_fit_with(
@@ -299,7 +314,8 @@ impl Volume {
                 room.promised_elsewhere_bytes.saturating_add(room.withheld_bytes),
             )
             || contested > 0 && bytes <= limit
-            || !fits_drives(room) && ledger.recent.iter().any(|&(earlier, _)| fits_drives(earlier))
+            || !fits_drives(room)
+                && ledger.recent.iter().any(|&(earlier, at)| now - at < dip && fits_drives(earlier))
             || room.is_filling_preallocations
             || self.are_deletions_freeing_room(asked);
         let is_fresh = matches!(ledger.supply, Supply::Known(_, at) if now - at < MAX_FIGURE_AGE);

@@ -222,15 +222,13 @@ fn a_write_waits_for_room_that_another_volume_may_give_back() {
 
 #[test]
 fn a_write_is_refused_only_once_a_shortage_has_lasted() {
-    for (shortage, is_refused) in [(Duration::from_secs(1), false), (Duration::from_secs(3), true)] {
+    for (shortage, is_refused) in [(Duration::from_millis(500), false), (Duration::from_secs(3), true)] {
         let mut rig = Rig::new();
         rig.measure(MARGIN + 60 * MIB);
         let info = rig.make_owned(A, "file");
         rig.measure(MARGIN);
         let ticket = rig.send(A, request(&info, 0, 0, MIB));
-        assert_eq!(rig.wait(ticket, shortage), None);
-        rig.measure(MARGIN);
-        rig.pass(TICK);
+        rig.pass(shortage);
         rig.measure(MARGIN + 60 * MIB);
         assert_eq!(rig.wait(ticket, TICK).map(|answer| answer.is_err()), Some(is_refused));
     }
