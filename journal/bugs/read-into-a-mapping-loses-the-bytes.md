@@ -47,6 +47,9 @@ Four threads filled 32 MiB with `O_DIRECT` reads of ext4, beside another host's 
 A first version (c9f6bd8a) opened the file at every write-back. That broke a write lease (`F_SETLEASE`), so a program's own `msync` sent it `SIGIO`. FUSE is not told of leases,
 so the mount now looks in `/proc/locks` first, which takes about 25 ms. A lease that is taken between that look and the open is still broken, as by any other open.
 
+That look had two faults, each of which left pages unkept. It compared only inode numbers, so a lease in any other file system counted. And it had to end within the 2 s that a `splice` may take.
+It now compares the device too, and has no time limit. Both were found by reading, after three tests had each failed once on a busy machine. Each gives a silent loss when forced, but those three failures were not reproduced.
+
 Keeping takes up to 0.5 s at once, and a twentieth of the time after that. There are three such shares: for unchanged pages, for modified ones during the mount's own drop or a read whose buffer it cannot find, and for the rest.
 They were one at first, and on an overloaded machine a test then lost bytes in silence, probably because one slow open for modified pages had used it up.
 Within its share, an `msync` takes those 25 ms longer. Another host's read behind 64 MiB of stored zeros took 2.3 s in a test build, and one behind random bytes, which are not kept, 1.7 s.
@@ -70,4 +73,5 @@ An attempt to report such a page still missed the loss in 6 of 15 forced runs, a
 `test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_second_mmap` pins the kernel's part.
 `test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` covers the recall. Its asynchronous case may fail.
 `test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_a_crash` is expected to fail.
+`test_a_lease_in_another_file_system_hides_no_loss_of_a_read` and `test_a_slow_search_for_leases_hides_no_loss_of_a_read` cover the look in `/proc/locks`.
 `test_stores_to_a_page_that_was_written_back_fail_no_sync` and the two tests of file leases check for harm.

@@ -35,6 +35,7 @@ from harness import (
     wait_until,
     write_file,
 )
+from harness.sandbox import MNT_DETACH, MS_BIND
 
 CURRENT_DIRECTORY, RENAME_EXCHANGE = -100, 2
 PUNCH_AND_KEEP_SIZE, MAP_FIXED = 3, 0x10
@@ -981,6 +982,33 @@ def test_a_direct_read_of_another_file_system_into_a_punched_file_is_not_lost_in
 
     skip_before_linux_6_16()
     expect_the_bytes_or_an_error(lab, read_another_file_system_into_a_mapping(lab, punch))
+
+
+@pytest.mark.skip_silent_witnesses
+def test_a_lease_in_another_file_system_hides_no_loss_of_a_read(lab: Lab) -> None:
+    def lease_the_same_inode_number(*_: object) -> None:
+        fcntl.fcntl(os.open(lab.path(2, "array"), os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_RDLCK)
+
+    skip_before_linux_6_16()
+    expect_the_bytes_or_an_error(
+        lab, read_another_file_system_into_a_mapping(lab, lease_the_same_inode_number)
+    )
+
+
+@pytest.mark.skip_silent_witnesses
+def test_a_slow_search_for_leases_hides_no_loss_of_a_read(lab: Lab) -> None:
+    def answer_late() -> None:
+        with open(lab.scratch / "locks", "wb"):
+            checked(libc.umount2(b"/proc/locks", MNT_DETACH))
+            time.sleep(4)
+
+    def delay_the_next_search(*_: object) -> None:
+        os.mkfifo(lab.scratch / "locks")
+        checked(libc.mount(bytes(lab.scratch / "locks"), b"/proc/locks", None, MS_BIND, None))
+        in_thread(answer_late)
+
+    skip_before_linux_6_16()
+    expect_the_bytes_or_an_error(lab, read_another_file_system_into_a_mapping(lab, delay_the_next_search))
 
 
 @pytest.mark.parametrize("before", [bytes(MIB), b"m" * MIB], ids=["unchanged", "modified"])

@@ -125,16 +125,17 @@ impl OwnFiles {
 
     fn open(&self, inode: InodeId, node: u64) -> Option<OwnFile> {
         let (pipe, threads) = (Pipe::new().ok()?, self.threads.clone());
-        let (writer, (copying, copied)) = (pipe.writer.as_raw_fd(), sync_channel::<()>(0));
+        let (writer, (starting, started)) = (pipe.writer.as_raw_fd(), sync_channel::<()>(0));
         let ((wanted, jobs), (finish, done)) = (channel::<Job>(), channel());
         let work = move || {
             let outcome = close_descriptors_except(Some(writer));
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
             threads.lock().push(Opener { thread, node, has_opened: false });
-            drop(copying);
+            let may_have_lease = file_leases::may_have_lease(inode.0);
+            drop(starting);
             let is_ours = || threads.lock().iter().any(|it| it.thread == thread && it.has_opened);
             let outcome = outcome.and_then(|()| {
-                if file_leases::may_have_lease(inode.0) {
+                if may_have_lease {
                     return Err(Errno::WOULDBLOCK);
                 }
                 let file = open_by_handle(node, libc::O_RDONLY | libc::O_NONBLOCK)?;
@@ -149,8 +150,9 @@ impl OwnFiles {
             let _ = finish.send(outcome);
         };
         std::thread::Builder::new().name("splice".into()).spawn(work).ok()?;
-        // The pipe must stay open until the thread has its own descriptor for it.
-        let _ = copied.recv();
+        // The pipe must stay open until the thread has its own descriptor for it. The search for a lease is slow on a busy host,
+        // but needs no request, so it does not count towards a job's time limit.
+        let _ = started.recv();
         Some(OwnFile {
             inode,
             node,

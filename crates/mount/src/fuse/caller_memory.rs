@@ -207,11 +207,8 @@ impl CallerMemory {
     }
 
     /// The inodes on this device that the thread has mapped shared.
-    pub fn shared_mappings(
-        &self,
-        super::DeviceNumber(major, minor): super::DeviceNumber,
-    ) -> Option<Vec<u64>> {
-        let (device, mut inodes) = (format!("{major:02x}:{minor:02x}"), Vec::new());
+    pub fn shared_mappings(&self, device: super::DeviceNumber) -> Option<Vec<u64>> {
+        let (device, mut inodes) = (device.as_in_proc(), Vec::new());
         self.any_mapping(|line| {
             inodes.extend(mapping_in(line, &device).map(|(_, inode)| inode));
             false

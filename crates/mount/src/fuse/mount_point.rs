@@ -43,6 +43,11 @@ impl DeviceNumber {
         self.0 != 0
     }
 
+    /// As `/proc/locks` and `/proc/PID/maps` print it.
+    pub(super) fn as_in_proc(self) -> String {
+        format!("{:02x}:{:02x}", self.0, self.1)
+    }
+
     /// `None` unless Catena is mounted there. Sends no request to the mount.
     pub fn of_mount_on(path: &Path) -> Option<Self> {
         let Self(major, minor) = Self::at(CWD, path).ok()?;
