@@ -18,8 +18,8 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     read_file,
+    wait_until,
     write_file,
 )
 from test_lost_locks import is_eio, partition, take_and_release
@@ -212,7 +212,6 @@ def test_an_unlock_reports_a_former_holders_store_that_repeats_the_next_holders(
     expect(is_eio(attempt(fcntl.flock, guard, fcntl.LOCK_UN)), "both increments are confirmed")
 
 
-@known_issue("unlock-misses-stores-lost-in-a-crash", sometimes=True)
 def test_an_unlock_reports_the_stores_to_a_released_file_that_a_crash_has_lost(lab: Lab) -> None:
     lab.up()
     write_file(lab.path(0, "data"), b"old")
@@ -227,6 +226,36 @@ def test_an_unlock_reports_the_stores_to_a_released_file_that_a_crash_has_lost(l
     lab.each("resume", *lab.servers())
     unlocked, found = attempt(fcntl.flock, guard, fcntl.LOCK_UN), read_file(lab.path(1, "data"))
     expect(is_eio(unlocked) or found == b"new", f"the unlock gives {unlocked}, and a read {found!r}")
+
+
+@pytest.mark.parametrize("restart", ["crash", "remount"])
+def test_only_its_users_unlock_reports_a_released_files_stores_after_a_restart(
+    lab: Lab, restart: str
+) -> None:
+    def hold_another_lock() -> None:
+        fcntl.flock(other := opened(lab.path(0, "other")), fcntl.LOCK_EX)
+        has_locked.set()
+        may_unlock.wait()
+        fcntl.flock(other, fcntl.LOCK_UN)
+
+    lab.up()
+    has_locked, may_unlock = Event(), Event()
+    neighbour = in_process(hold_another_lock)
+    assert has_locked.wait(60)
+    write_file(lab.path(0, "data"), b"old")
+    mapping, guard = Mapping(data := opened(lab.path(0, "data")), 3), opened(lab.path(0, "lock"))
+    os.close(data)
+    fcntl.flock(guard, fcntl.LOCK_EX)
+    mapping.store(0, b"new")
+    with partition(lab):
+        assert read_file(lab.path(1, "data")) == b"old"
+    mapping.unmap()
+    wait_until(lambda: "unsynced writes are lost" in lab.log("mount-0"), "the stores are dropped")
+    for _ in range(2):
+        lab.crash("mount-0") if restart == "crash" else lab.catena("remount", lab.path(0, ""))
+    expect(is_eio(attempt(fcntl.flock, guard, fcntl.LOCK_UN)), "the unlock succeeds")
+    may_unlock.set()
+    expect(neighbour.outcome() is None, f"another process's unlock gives {neighbour.outcome()}")
 
 
 def test_an_unlock_after_a_crash_reports_no_loss_in_a_file_that_was_never_mapped(lab: Lab) -> None:

@@ -228,7 +228,7 @@ impl Client {
         let mut state = file.inode.state.lock();
         self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());
         state.record_closed(file.options);
-        self.core.forget_write_backs(&state);
+        self.core.forget_write_backs(&mut state);
         state.execution.closing_writers -= u32::from(file.options.write);
         self.core.inodes.watch(&file.inode, &state);
         outcome

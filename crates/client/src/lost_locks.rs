@@ -280,7 +280,7 @@ impl Core {
     /// Call when a file is opened for writing, or a page is read through such a handle. No inode may be locked.
     pub fn note_mappable(&self, inode: &Inode) {
         let Some(change) = Change::current() else { return };
-        inode.state.lock().stores.record_user(change.caller.thread);
+        inode.state.lock().record_user(change.caller.thread);
         for lock in self.lost_locks.exclusive().iter().filter(|lock| change.may_have(&lock.file)) {
             lock.opened.lock().insert(inode.id);
         }

@@ -9,7 +9,7 @@ use std::collections::{HashMap, HashSet};
 
 use catena_recovery::RecoveryTable;
 
-use super::records::{Saved, SavedError, SavedFile, SavedLock, SavedSharer, warn_if_unsaved};
+use super::records::{Saved, SavedError, SavedFile, SavedLock, SavedMapping, SavedSharer, warn_if_unsaved};
 use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::Holder;
 use crate::inode::State;
@@ -21,11 +21,12 @@ pub(crate) struct InodeRecords {
     file: Option<Box<Saved<SavedFile>>>,
     locks: HashMap<SavedLock, Saved<SavedLock>>,
     sharers: HashMap<Holder, Saved<SavedSharer>>,
+    pub mapping: Option<Box<Saved<SavedMapping>>>,
 }
 
 impl InodeRecords {
     pub fn new(table: RecoveryTable) -> Self {
-        Self { table, file: None, locks: HashMap::new(), sharers: HashMap::new() }
+        Self { table, file: None, locks: HashMap::new(), sharers: HashMap::new(), mapping: None }
     }
 
     fn is_marked(&self) -> bool {
@@ -119,6 +120,15 @@ impl State {
     /// As [`Self::try_save_all`], for a change that cannot be refused.
     pub fn save_all(&mut self) {
         warn_if_unsaved(self.try_save_all());
+    }
+
+    /// Saves that the file is mapped, and by whom.
+    pub fn save_mapping(&mut self) {
+        let mapping = SavedMapping { inode: self.id, users: self.stores.users.clone() };
+        warn_if_unsaved(match &mut self.records.mapping {
+            Some(saved) => saved.update(|old| *old = mapping),
+            slot => Saved::insert(&self.records.table, mapping).map(|saved| *slot = Some(Box::new(saved))),
+        });
     }
 
     fn save_file(&mut self, has_unsynced_writes: bool) -> Result<()> {

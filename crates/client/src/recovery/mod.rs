@@ -14,6 +14,7 @@
 //! | [`SavedExecutor`] | Goes on keeping writers from that running program. |
 //! | [`SavedKnownLoss`] | Has that handle report the dropped writes that other handles have reported since. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
+//! | [`SavedMapping`] | Reports the file's dropped stores at its users' unlocks. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
 //! | [`SavedSharer`], [`SavedLostLock`] | Knows which locks are exclusive, and goes on stopping the holders of those that are lost. |
 //!
@@ -110,6 +111,7 @@ impl Core {
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_executor(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_open(saved));
         self.restore_locks()?;
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.restore_mapping(saved));
         self.sessions.all().iter().try_for_each(|session| self.keep_alive(session))
     }
 

@@ -109,6 +109,13 @@ pub(crate) struct SavedLostLock {
     pub was_exclusive: bool,
 }
 
+/// A file that has had pages while it was open for writing, and the threads that may have stored to them.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedMapping {
+    pub inode: InodeId,
+    pub users: Vec<u32>,
+}
+
 /// The request for which a handle was opened.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SavedOpen {
@@ -185,6 +192,10 @@ impl Value for SavedOpen {
 
 impl Value for SavedMetas {
     const KIND: Kind = Kind(78);
+}
+
+impl Value for SavedMapping {
+    const KIND: Kind = Kind(85);
 }
 
 impl Value for SavedEra {
@@ -341,6 +352,7 @@ mod tests {
         check(SavedSharer { inode, is_flock: true, owner: 6 }, Kind(75), &[0, 9, 1, 6]);
         check(SavedLostLock { handle: 7, was_exclusive: true }, Kind(76), &[0, 7, 1]);
         check(SavedOpen { handle: 7, request: 8 }, Kind(77), &[0, 7, 8]);
+        check(SavedMapping { inode, users: vec![7, 8] }, Kind(85), &[0, 9, 2, 7, 8]);
         let addresses = vec![([10, 0, 0, 1], 80).into()];
         check(SavedMetas { volume: 3, addresses }, Kind(78), &[0, 3, 1, 0, 10, 0, 0, 1, 80]);
         let lock = |fact| SavedLock { inode, is_flock: true, owner: 6, fact };

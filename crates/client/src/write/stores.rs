@@ -22,6 +22,7 @@ use rustix::io::Errno;
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
+use crate::recovery::{Saved, SavedMapping};
 use crate::{Caller, Client, Error, Lock, LockFamily, Result};
 
 /// What locks must know of one file's stores.
@@ -46,20 +47,26 @@ pub(crate) struct Stores {
 impl Stores {
     const MAX_USERS: usize = 64;
 
-    pub fn record_user(&mut self, thread: u32) {
-        self.users.retain(|&other| other != thread);
-        self.users.insert(0, thread);
-        self.users.truncate(Self::MAX_USERS);
-    }
-
     fn has_had_write_backs(&self) -> bool {
         self.written_back_at > Moment::ZERO
     }
 }
 
 impl State {
+    pub fn record_user(&mut self, thread: u32) {
+        let users = &mut self.stores.users;
+        let is_new = users.extract_if(.., |other| *other == thread).count() == 0;
+        users.insert(0, thread);
+        users.truncate(Stores::MAX_USERS);
+        if is_new && self.stores.is_mapped {
+            self.save_mapping();
+        }
+    }
+
     pub fn record_mapped(&mut self) {
-        self.stores.is_mapped |= self.writable_opens > 0;
+        if self.writable_opens > 0 && !std::mem::replace(&mut self.stores.is_mapped, true) {
+            self.save_mapping();
+        }
     }
 
     pub fn may_have_modified_pages(&self) -> bool {
@@ -179,13 +186,27 @@ impl Core {
     }
 
     /// Call after a release. An unlock must still report a closed file's dropped stores.
-    pub fn forget_write_backs(&self, state: &State) {
-        if state.writable_opens == 0
-            && state.stores.has_had_write_backs()
-            && state.errors.dropped_at().is_none()
-        {
-            self.written_back.lock().remove(&state.id);
+    pub fn forget_write_backs(&self, state: &mut State) {
+        if state.writable_opens == 0 && state.errors.dropped_at().is_none() {
+            state.records.mapping = None;
+            if state.stores.has_had_write_backs() {
+                self.written_back.lock().remove(&state.id);
+            }
         }
+    }
+
+    /// Adopts a predecessor's record, once errors, handles and locks have been restored. The file's dropped writes count as stores.
+    pub fn restore_mapping(&self, saved: Saved<SavedMapping>) {
+        let Some(inode) = self.inodes.get(saved.inode) else { return };
+        let state = &mut *inode.state.lock();
+        state.stores.users.clone_from(&saved.users);
+        state.records.mapping = Some(Box::new(saved));
+        if state.errors.has_unreported() {
+            self.record_write_back(&inode, state);
+            // If the predecessor has told meta of the loss, meta must hear of the sync that reports it.
+            state.stores.is_loss_at_meta = true;
+        }
+        self.forget_write_backs(state);
     }
 
     fn sync_stores(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, since: Moment) -> Result<()> {
