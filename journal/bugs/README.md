@@ -9,7 +9,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
-| [An unlock succeeds although a crash has lost the stores to a file that was already unmapped](unlock-misses-stores-lost-in-a-crash.md) | lost data |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
@@ -268,6 +267,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
 | [Two drives that lost a write outvoted the third](two-drives-outvoted-the-third.md) | lost data |
 | [A joiner that replaced a hung member was trusted before it had caught up](unfinished-joiner-was-trusted.md) | lost data |
+| [An unlock succeeded although a crash had lost the stores to a file that was already unmapped](unlock-misses-stores-lost-in-a-crash.md) | lost data |
 | [A failed look at `/proc` made a later part of an append a new call](unreadable-proc-file-changed-a-calls-identity.md) | lost data |
 | [An upgrade of a mount hid that a `read` into a mapping had lost its bytes](upgrade-hid-bytes-lost-from-a-mapping.md) | lost data |
 | [A volume that was newer than the restored table was erased](volume-newer-than-the-backup-was-erased.md) | lost data |

@@ -8,7 +8,10 @@
 
 **Cause.** When the caller runs, the kernel discards the copy's whole pages (`truncate_inode_pages_range`), or zeroes the punched range (`truncate_pagecache_range`). The mount lets the page be read before that.
 
-**Fix.** None has been built. Holding the page read back does not help, because the caller then waits for that page, and the faulting thread gets it first. Failing the read gives `SIGBUS`.
+**Fix.** One was built for copies, and undone. The mount looked for a writable mapping of the target in `/proc/PID/maps`, and then left the copy to the kernel, whose writes discard nothing.
+But those writes are not atomic. With a mapping that nobody touched, 3,196 of 3,254 reads on another host saw a torn chunk, where none had before. Nor did it help a punch, for which the kernel has no other way.
+
+Holding the page read back does not help, because the caller then waits for that page, and the faulting thread gets it first. Failing the read gives `SIGBUS`.
 The mount could keep such a page, as it does for reads into mappings, and fail the next sync. But its `splice` would be a third party to the same race, and a punch zeroes the evidence.
 
 **The kernel's part.** In Linux 6.12.124 those calls are at `fs/fuse/file.c:3359` and `:3250`, and follow every successful answer. A local file system keeps faults out meanwhile with `filemap_invalidate_lock`.

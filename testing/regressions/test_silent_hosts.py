@@ -88,7 +88,16 @@ def test_a_directorys_rename_reports_a_dead_hosts_stores(lab: Lab) -> None:
     expect(is_eio(renamed), f"the directory is published with {found!r}")
 
 
-def test_a_directorys_rename_reports_another_hosts_dropped_stores(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "then",
+    [
+        "nothing",
+        "close",
+        "remount",
+        pytest.param("failover", marks=known_issue("directory-rename-ignores-losses")),
+    ],
+)
+def test_a_directorys_rename_reports_another_hosts_dropped_stores(lab: Lab, then: str) -> None:
     lab.up()
     here, there = lab.paths("draft/shard")
     here.parent.mkdir()
@@ -97,9 +106,15 @@ def test_a_directorys_rename_reports_another_hosts_dropped_stores(lab: Lab) -> N
     with partition(lab):
         write_file(there, b"theirs", 0)
     wait_until(lambda: "unsynced writes are lost" in lab.log("mount-0"), "the stores are dropped")
-    mapping.unmap()
-    attempt(os.close, file)
-    attempt(os.close, opened(here))  # The kernel fails the first close by itself.
+    if then != "nothing":
+        mapping.unmap()
+        attempt(os.close, file)
+        attempt(os.close, opened(here))  # The kernel fails the first close by itself.
+    if then == "remount":
+        lab.catena("remount", lab.path(0, ""))
+    elif then == "failover":
+        lab.kill("meta-0")
+        lab.do("start", "meta-0")
     expect(is_eio(attempt(os.rename, there.parent, lab.path(1, "final"))), "the directory is published")
     expect(attempt(os.rename, there.parent, lab.path(1, "final")) is None, "a repeat fails")
     wait_until(lambda: attempt(os.fsync, opened(lab.path(0, "final/shard"))) is None, "a sync clears it")
