@@ -15,5 +15,7 @@ Both wait until the system allows a thread, and the lease ends meanwhile. [The s
 **Cost.** Six idle threads for each mount.
 
 **Still open.** By reading, a drop that the kernel holds up keeps its thread. So while no thread can be started, two such files, or four attempts that page reads have stopped, delay the drops of other files past the lease.
+One file is enough. With four processes loading from a mapping of 24 MiB, some of its pages stayed stale in 4 runs of 26. None did in three runs without those readers, or in three with threads to spare.
 
-**Test.** None for what is still open, which has not been reproduced. The fix has `test_a_cut_off_hosts_pages_are_gone_although_its_mount_can_start_no_thread` in `testing/regressions/test_short_of_resources.py`.
+**Test.** `test_a_busy_mapping_is_dropped_although_its_cut_off_mount_can_start_no_thread` in `testing/regressions/test_busy_mapping_without_threads.py` is expected to fail, though not in every run.
+The fix has `test_a_cut_off_hosts_pages_are_gone_although_its_mount_can_start_no_thread` in `testing/regressions/test_short_of_resources.py`.
