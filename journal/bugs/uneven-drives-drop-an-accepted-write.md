@@ -11,7 +11,7 @@ That happened in 1 run of 20, and in none of 40 without a restart of meta.
 and their rests can exceed a drive's reserve, which is 16 MiB here. In traces of the same test, the smallest drive had under 1 MiB left in 5 of 11 runs.
 
 **Fix.** If a chain refuses a buffered write for a second, the writer copies the chunk, with the write, to another chain (`client/src/write/full_chains.rs`).
-Its next commit names the copy. Meta keeps the original if a backup may name it. See [the options](../unpromised-room.md).
+Its next commit names the copy. Meta keeps the original if a backup may name it, which [needs format level 6](older-meta-deleted-a-moved-chunk-of-a-backup.md). See [the options](../unpromised-room.md).
 
 **Cost.** Such a write reads and writes up to 4 MiB more. If no chain has room, the writes are dropped up to 3 s later than before.
 

@@ -1,23 +1,27 @@
 """A buffered write to a chunk on a full chain is kept, if another chain has room."""
 
+import contextlib
 import itertools
 import os
 import time
 
 import pytest
 from harness import MIB, Lab, attempt, expect, read_file, summary, wait_until
+from harness.verdicts import BrokenPromise
 from test_full_cluster import expect_clean_close, free_bytes, piece
 from test_restores import back_up, restore
 
 FIRST, REST = piece(1, MIB + 5), piece(2, 2 * MIB)
 
 
-def begin_chunk(lab: Lab, *options: str) -> int:
+def begin_chunk(lab: Lab, *options: str, mounts_binary: str | None = None) -> int:
     """The drives have room for new chunks, but too little for the manager to move a whole chain to them."""
     for server, number in itertools.product(range(3), range(2)):
         (place := lab.drive(f"storage-{server}", number)).mkdir(parents=True)
         lab.run("mount", "-t", "tmpfs", "-o", "size=800m", "drive", place)
     lab.up("--drive-gib=16", *options, drives=2)
+    if mounts_binary:
+        lab.do("upgrade", "mount-0", "--binary", mounts_binary)
     wait_until(lambda: free_bytes(lab), "the free space is known")
     file = os.open(lab.path(0, "file"), os.O_RDWR | os.O_CREAT)
     os.write(file, FIRST)
@@ -57,6 +61,22 @@ def test_a_backup_keeps_a_chunk_that_has_since_left_a_full_chain(lab: Lab) -> No
     file = begin_chunk(lab, "--etcd")
     back_up(lab)
     finish_chunk_on_a_full_chain(lab, file, "storage-0")
+    expect_whole_backup(lab)
+
+
+@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
+def test_the_previous_releases_backup_outlasts_a_write_to_a_full_chain(lab: Lab) -> None:
+    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    file = begin_chunk(lab, "--etcd", mounts_binary=str(new))
+    back_up(lab)
+    with contextlib.suppress(BrokenPromise):  # At that release's format level, the write is dropped.
+        finish_chunk_on_a_full_chain(lab, file, "storage-0")
+    for drive in range(2):
+        lab.do("drive-fault", "storage-0", "--drive", drive)
+    expect_whole_backup(lab)
+
+
+def expect_whole_backup(lab: Lab) -> None:
     damaged = restore(lab)
     found = attempt(read_file, lab.path(1, "file"))
     expect(not damaged and found == FIRST, f"the restore lists {damaged}, and the file has {summary(found)}")

@@ -74,6 +74,8 @@ pub enum Feature {
     StoredClaims,
     /// Meta stores which locked files are shared memory, and which of those have lost stores, so that their users get an error.
     LockedMappings,
+    /// A chunk may leave a full chain within its epoch, since meta keeps the original if a backup may name it.
+    MovedChunks,
 }
 
 impl Feature {
@@ -91,7 +93,7 @@ impl Feature {
             Self::SkippedVersions | Self::PrevailingJoiners | Self::MarkedAnnouncements => FormatLevel(6),
             Self::StoreChecksums | Self::RestoreRecords | Self::ForgottenVolumes => FormatLevel(6),
             Self::LostListsRequired | Self::DatedFormerHolders | Self::StoredClaims => FormatLevel(6),
-            Self::LockedMappings => FormatLevel(6),
+            Self::LockedMappings | Self::MovedChunks => FormatLevel(6),
         }
     }
 }

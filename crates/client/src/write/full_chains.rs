@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use catena_types::{ChunkId, Moment, Refusal};
+use catena_types::{ChunkId, Feature, Moment, Refusal};
 
 use super::placement::{NewChunk, PAUSE_WHEN_FULL};
 use super::race::Placed;
@@ -28,7 +28,13 @@ impl Core {
             match self.overwrite(send, chunk) {
                 Err(refusal) if refusal.is_refusal(&Refusal::NoSpace) => {
                     if Moment::now() - began >= RECLAIMED_WITHIN {
-                        return self.move_chunk(send, chunk).map(Some).or(Err(refusal));
+                        let may_move = chunk.id.generation != send.epoch.0
+                            || self.io.chunks.format_level().allows(Feature::MovedChunks);
+                        return may_move
+                            .then(|| self.move_chunk(send, chunk).ok())
+                            .flatten()
+                            .map(Some)
+                            .ok_or(refusal);
                     }
                     std::thread::sleep(PAUSE_WHEN_FULL);
                 }
