@@ -13,6 +13,7 @@ from harness import (
     AsyncIo,
     Lab,
     Mapping,
+    checked,
     eventually,
     expect,
     in_process,
@@ -23,6 +24,7 @@ from harness import (
     wait_until,
     write_file,
 )
+from test_room import PUNCH_HOLE
 
 
 @pytest.mark.parametrize(
@@ -115,3 +117,24 @@ def test_a_file_can_be_linked_beside_appends_and_stats(lab: Lab) -> None:
     link = lab.path(0, "link")
     outcome = in_thread(keep_calling, lambda: (os.link(path, link), os.unlink(link)), 8).outcome(60)
     expect(outcome is None, f"link gives {outcome!r}")
+
+
+def test_an_open_file_can_be_linked_after_this_host_has_removed_another_hosts_links(lab: Lab) -> None:
+    def keep_punching() -> None:
+        keep_calling(lambda: checked(libc.fallocate(file, PUNCH_HOLE, 0, 8)), 8)
+
+    def link_after_removals() -> None:
+        for _ in range(2):
+            os.link(there, lab.path(1, "theirs"))
+            os.unlink(lab.path(0, "theirs"))
+        os.link(str(file), lab.path(0, "ours"), src_dir_fd=descriptors, follow_symlinks=True)
+        os.unlink(lab.path(1, "ours"))
+
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"data")
+    file, descriptors = os.open(here, os.O_RDWR), os.open("/proc/self/fd", os.O_RDONLY)
+    punches = [in_process(keep_punching) for _ in range(2)]
+    outcome = in_thread(keep_calling, link_after_removals, 8).outcome(60)
+    expect(outcome is None, f"link gives {outcome!r}")
+    assert [it.outcome(60) for it in punches] == [None, None]

@@ -13,7 +13,7 @@ use super::{Adapter, ToErrno};
 use crate::fuse::own_calls::remembered_status;
 use crate::kernel::nodes::Dentry;
 
-/// Only a lookup that finds the count at zero waits this long for the inode lock.
+/// Only a lookup that finds the count at zero, or wrongly at one, waits this long for the inode lock.
 const MAX_WAIT_FOR_LOCK: Duration = Duration::from_secs(1);
 const MAX_NAMES: usize = 4096;
 
@@ -40,19 +40,22 @@ impl Adapter {
             }
             names.insert(dentry.clone(), inode);
         }
-        if self.files.look(node, |file| file.may_miscount_links) != Some(true) {
+        // The kernel also ignores the replies that meet this host's changes to the file.
+        let may_miss_link = found.links > 1 && self.client.is_open_for_writing(inode);
+        if self.files.look(node, |file| file.may_miscount_links || may_miss_link) != Some(true) {
             return;
         }
         let Ok(remembered) = remembered_status(node) else { return };
+        // This lookup may be for a removal, after which a `link` need not make another.
+        let may_reach_zero = remembered.stx_nlink < found.links.min(2);
+        if !may_reach_zero && self.files.look(node, |file| file.may_miscount_links) != Some(true) {
+            return;
+        }
         let fetch = || {
             let found = self.client.getattr(inode).errno();
             found.inspect(|_| _ = self.files.change(node, |file| file.may_miscount_links = false))
         };
         // The next lookup tries again.
-        let _ = self.settle(
-            node,
-            if remembered.stx_nlink == 0 { MAX_WAIT_FOR_LOCK } else { Duration::ZERO },
-            fetch,
-        );
+        let _ = self.settle(node, if may_reach_zero { MAX_WAIT_FOR_LOCK } else { Duration::ZERO }, fetch);
     }
 }
