@@ -145,6 +145,7 @@ that earlier entries use. These recur everywhere:
 | [A checkpoint's cost](checkpoint-cost.md) | Further CPU savings, and failed attempts to speed up 64 KiB writes |
 | [Dropped writes](dropped-writes.md) | Making sure that the next sync reports lost buffered writes |
 | [Padded chunks](padded-chunks.md) | Keeping a preallocated chunk's room after a small write |
+| [Unpromised room](unpromised-room.md) | Keeping the margin and hedged writes out of promised space |
 | [Withheld room](withheld-room.md) | Keeping a failed leader's promises without storing them |
 
 ## Files that many hosts write

@@ -315,6 +315,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
 | [Restoring a later backup gave snapshots with wrong bytes](later-backups-snapshot-had-wrong-bytes.md) | wrong answer |
 | [An iterator over a file's lines ended for good](line-iterator-ended-for-good.md) | wrong answer |
+| [`link` of an open file gave `ENOENT` after its host had removed another host's links](link-by-descriptor-gave-enoent.md) | wrong answer |
 | [A link to an open file gave `ENOENT` although the file had a name](link-of-a-descriptor-failed-after-a-race.md) | wrong answer |
 | [`link` of an existing file gives `ENOENT` beside appends and `stat` calls](link-of-a-growing-file-gives-enoent.md) | wrong answer |
 | [The lists of damaged files can name intact ones](lists-of-damaged-files-name-intact-ones.md) | wrong answer |

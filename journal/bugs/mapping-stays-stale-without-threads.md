@@ -14,7 +14,7 @@ Both wait until the system allows a thread, and the lease ends meanwhile. [The s
 
 **Cost.** Six idle threads for each mount.
 
-**Still open.** By reading, a drop that the kernel holds up keeps its thread. So while no thread can be started, two such files, or four attempts that page reads have stopped, delay the drops of other files past the lease.
+**Still open.** By reading, a drop that the kernel holds up keeps its thread. So while no thread can be started, two such files, or four attempts that page reads have stopped, delay the drops of other files past the lease. Such a mount was also seen to stall another host's write, which was not traced.
 One file is enough. With four processes loading from a mapping of 24 MiB, some of its pages stayed stale in 4 runs of 26. None did in three runs without those readers, or in three with threads to spare.
 
 **Test.** `test_a_busy_mapping_is_dropped_although_its_cut_off_mount_can_start_no_thread` in `testing/regressions/test_busy_mapping_without_threads.py` is expected to fail, though not in every run.
