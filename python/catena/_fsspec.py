@@ -25,6 +25,7 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 from fsspec.utils import other_paths, stringify_path
 
+from ._cacheable import CacheableFile
 from ._client import Client, Path, plain
 from ._file import MARGIN_BYTES, File
 from ._transaction import Compressed, Draft, Transaction, hidden_beside, is_hidden
@@ -540,7 +541,12 @@ class CatenaFileSystem(AbstractFileSystem):
             raise
         return layers[0]
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> File:
+    def _open(
+        self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any
+    ) -> File | CacheableFile:
+        # This is how `blockcache::` opens a file.
+        if mode == "rb" and options.get("cache_type") == "none" and "size" in options:
+            return CacheableFile(self, self.client.open(path, mode), **options)
         if "r" in mode:
             return self.client.open(path, mode)
         self._prepare_for(path)

@@ -160,3 +160,13 @@ def test_a_files_write_can_be_replaced_for_a_while(fs: Any, home: str, compressi
         file.write(b"unseen")
     spy.assert_called_once_with(b"seen, ")
     assert fs.cat_file(f"{home}/f", compression=compression) == b"seen, unseen"
+
+
+def test_a_block_cache_reads_a_file_and_keeps_its_blocks(
+    fs: CatenaFileSystem, run: str, tmp_path: Path
+) -> None:
+    cached = fsspec.filesystem("blockcache", fs=fs, cache_storage=str(tmp_path))
+    with cached.open(f"{run}/final") as file:
+        assert file.read() == b"final"
+    with mock.patch.object(fs, "cat_ranges", side_effect=AssertionError), cached.open(f"{run}/final") as file:
+        assert file.read() == b"final"
