@@ -222,13 +222,17 @@ fn a_write_waits_for_room_that_another_volume_may_give_back() {
 
 #[test]
 fn a_write_is_refused_only_once_a_shortage_has_lasted() {
-    for (shortage, is_refused) in [(Duration::from_millis(500), false), (Duration::from_secs(3), true)] {
+    for (was_preallocated, shortage_ms, is_refused) in
+        [(false, 500, false), (false, 3000, true), (true, 1000, false), (true, 3000, true)]
+    {
         let mut rig = Rig::new();
         rig.measure(MARGIN + 60 * MIB);
         let info = rig.make_owned(A, "file");
+        rig.volume.room.once_preallocated.extend(was_preallocated.then_some(info.inode));
         rig.measure(MARGIN);
         let ticket = rig.send(A, request(&info, 0, 0, MIB));
-        rig.pass(shortage);
+        assert_eq!(rig.wait(ticket, Duration::from_millis(500)), None);
+        rig.pass(Duration::from_millis(shortage_ms - 500));
         rig.measure(MARGIN + 60 * MIB);
         assert_eq!(rig.wait(ticket, TICK).map(|answer| answer.is_err()), Some(is_refused));
     }
