@@ -38,4 +38,6 @@ In the last run, also on an overloaded machine, a write to a mapped file stalled
 | After a power cut, a chain's only surviving member served nothing without an operator. | 1, 1, 1 | Intended: [it cannot prove that it is current](../docs/operations.md#when-chains-wait-after-a-power-cut) |
 | A rename gave `ENOENT`, where the check expects `EIO`. | 1, 1, 1 | The check assumes that an earlier rename succeeds, which now [reports the lost writes](bugs/sync-ignores-other-hosts-writes.md) |
 
+A later run, with seed 62999, made 387,308 calls under 107 faults. 78 promises held, 6 were broken and 32 were not exercised.
+
 Earlier runs, on more heavily overloaded machines, had stalls of up to 20 s.

@@ -15,6 +15,7 @@ If the owner dies, the rest of its preallocation no longer comes off [the margin
 
 **Still open.** A dead owner's uncommitted chunks count twice until another host uses the file, or for an hour. Larger writes that need that room give `ENOSPC`.
 Meta does not know how much the owner has stored, and taking the file from it would drop the writes of a host that is only cut off. Neither was tried.
+When another host does take such a file over, small writes can give `ENOSPC` for about half a second.
 
 **Test.** `test_a_preallocation_that_is_being_filled_leaves_other_files_the_rest_of_the_room` and `test_small_files_can_be_written_after_a_host_has_died_while_filling_a_preallocation` in `testing/regressions/test_room.py`.
 `test_a_host_that_died_while_filling_a_preallocation_leaves_other_files_their_room` there is expected to fail.
