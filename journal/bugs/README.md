@@ -13,6 +13,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After `catena abandon` or a restore, a file with missing chunks can be renamed with no error](file-with-missing-chunks-can-be-published.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
+| [`splice` ended early after another host's truncate had returned](splice-ended-early-after-a-truncate.md) | wrong answer |
 | [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
@@ -562,6 +563,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An asynchronous overwrite gives `EINTR` after a remount](asynchronous-overwrite-is-refused-after-a-remount.md) | broken promise |
 | [A backup replaces the symbolic link or FIFO that it is sent to](backup-replaces-a-link.md) | broken promise |
 | [A bad sector ended a drive's log, and the server said nothing](bad-sector-ended-the-log-in-silence.md) | broken promise |
+| [Python: fsspec's block cache could not open a file](block-cache-could-not-open-files.md) | broken promise |
 | [On a busy host, a valid append gave `EINTR`](busy-host-refused-valid-writes.md) | broken promise |
 | [Chaos rejected an upgrade that another fault had held up](chaos-rejected-a-held-up-upgrade.md) | broken promise |
 | [Chaos rejected a store that other hosts saw only after its `msync`](chaos-saw-a-store-late-on-another-host.md) | broken promise |
@@ -688,6 +690,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The status omits files that a restore lost before the upgrade was finalised](status-omits-a-restore-before-finalising.md) | broken promise |
 | [The status says `healthy` after `catena abandon` or `catena accept`, although files give `EIO`](status-omits-accepted-losses.md) | broken promise |
 | [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
+| [A test of the status raced a server's restart](status-test-raced-a-restart.md) | faulty test |
 | [After an upgrade or a crash, asynchronous overwrites kept giving `EINTR`](successor-refused-overwrites.md) | broken promise |
 | [`restore table` undoes `abandon` and `drain`](table-restore-undoes-abandon-and-drain.md) | broken promise |
 | [Python: reads failed while the read proxy was being terminated](terminated-read-proxy-fails-reads.md) | broken promise |

@@ -1,4 +1,4 @@
-"""The kind of file that fsspec's `blockcache::` needs: it replaces the `cache` through which the file is read."""
+"""A file for fsspec's `blockcache::`, which replaces the `cache` through which it is read."""
 
 from typing import Any
 
