@@ -102,7 +102,7 @@ impl FormatLevel {
     /// The level of a store or a drive that has recorded none.
     pub const FIRST: Self = Self(1);
     /// The highest level that this release knows. A new cluster starts at it.
-    pub const NEWEST: Self = Self(6);
+    pub const NEWEST: Self = Self(7);
 
     /// Whether a cluster at this level may use `feature`.
     pub fn allows(self, feature: Feature) -> bool {
