@@ -3,7 +3,6 @@
 import fcntl
 import os
 
-import pytest
 from harness import (
     PAGE,
     Lab,
@@ -21,14 +20,10 @@ from test_published_stores import UPDATER, USERS, lock_byte
 
 DATA_LOST = 6
 
-pytestmark = pytest.mark.skipif(
-    "CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release"
-)
-
 
 def start_unfinalised(lab: Lab) -> None:
     """Starts a cluster of the previous release, and moves every node to this one."""
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    new = lab.use_previous_release()
     lab.up()
     lab.binary = new
     for node in "manager-0", "meta-0", *lab.servers(), "mount-0", "mount-1":

@@ -638,10 +638,9 @@ def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_s
     expect_no_zeros_when_found_shorter(lab, call)
 
 
-@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
 @pytest.mark.parametrize("call", ["fstat", "chmod"])
 def test_a_file_that_is_found_shorter_keeps_a_later_write_under_the_previous_releases_meta(lab, call):
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    new = lab.use_previous_release()
     lab.up(mounts=3)
     for mount in range(3):
         lab.do("upgrade", f"mount-{mount}", "--binary", new)

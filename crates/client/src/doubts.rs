@@ -36,7 +36,6 @@ impl Core {
                 Ok(())
             }
             Ok(_) => Err(Error::unexpected_reply()),
-            Err(error) if error.is_unsupported() => Ok(()),
             Err(error) => Err(error),
         }
     }

@@ -258,11 +258,9 @@ impl Core {
         if state.has_unconfirmed(end) {
             let (described, size) = (state.following.described, state.attributes.size.max(end));
             let operation = Operation::AwaitFollowers { inode: inode.id, size };
-            match Guard::unlocked(state, || inode.session.call(operation)) {
-                // A leader of the previous release may have taken over.
-                Err(error) if !error.is_unsupported() => return Err(error),
-                _ if state.following.described != described => {}
-                _ => state.following.unconfirmed_from = Some(size),
+            Guard::unlocked(state, || inode.session.call(operation))?;
+            if state.following.described == described {
+                state.following.unconfirmed_from = Some(size);
             }
         }
         Ok(())

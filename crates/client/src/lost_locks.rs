@@ -376,7 +376,7 @@ impl Core {
 
     /// Whether a holder that has lost its lock on the file has yet to close it.
     pub fn has_lost_lock(&self, state: &State) -> bool {
-        // The previous release saves no more than that the handle has lost its file.
+        // A handle that has lost its file has also lost its locks on it.
         let has_lost_file = |handle| self.handles.get(handle).is_ok_and(|file| file.has_lost_file(state));
         let has_lost_lock = |&handle: &Handle| state.locks.handles().any(|other| other == handle);
         self.lost_locks.table.lock().keys().any(has_lost_lock)

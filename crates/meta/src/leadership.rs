@@ -41,8 +41,6 @@ const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(300);
 const GIVE_WAY_FOR: Duration = Duration::from_secs(1);
 /// The standby may do no better, so a server gives way at most this often.
 const GIVE_WAY_INTERVAL: Duration = Duration::from_secs(20);
-/// Before this protocol version, `catena trust` gave up the witnesses of an unchecked store without being told to.
-const DELIBERATE_DISMISSALS_FROM: u16 = 10;
 
 /// One meta server: it stands by or leads, and passes requests to the current [`Term`].
 pub struct Leadership {
@@ -354,10 +352,6 @@ impl Handler<Meta> for Leadership {
             return Err(Error::NeedsAdmin);
         }
         if let Request::AwaitedWitnesses { dismiss } = request {
-            if dismiss && peer.protocol_version < DELIBERATE_DISMISSALS_FROM && self.term.borrow().is_none() {
-                tracing::warn!("refusing an earlier release's `catena trust`; run this release's");
-                return Err(Error::Invalid);
-            }
             let awaited = self.absences.awaited();
             self.absences.dismiss(if dismiss { &awaited } else { &[] });
             return Ok(Reply::Witnesses(awaited.into_iter().map(|it| it.name).collect()));

@@ -22,6 +22,7 @@ mod kernel;
 mod link;
 mod memory;
 mod metrics;
+mod older_releases;
 mod privileges;
 mod root;
 mod serving;

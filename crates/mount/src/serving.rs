@@ -30,7 +30,7 @@ use crate::privileges::{check_privileges, names_snapshot, proc_id};
 use crate::supervisor::protocol::{FIRST, MountOptions, MountState, Order, REPLACEMENT, RESTART, Report};
 use crate::supervisor::succession::{Descriptors, Succession};
 use crate::workers::Workers;
-use crate::{Config, metrics, root};
+use crate::{Config, metrics, older_releases, root};
 
 /// How long buffered writes may take to become durable before a handover. Calls go on meanwhile.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -66,6 +66,7 @@ pub fn run(config: Config, settings: String, role: &str) -> Result<()> {
     let link = Link::open()?;
     exit_in_place_of_dumping_core()?;
     if role == REPLACEMENT {
+        older_releases::check_predecessors()?;
         check_credentials_are_elsewhere(&config)?;
         if check_privileges().is_ok() {
             check_own_calls(own_calls::check_system_calls)?;
@@ -142,17 +143,12 @@ impl Server {
             subdir: config.subdir.clone(),
             read_only: config.read_only || credentials.claims().scope.is_read_only(),
             max_request_kib: config.max_request_kib,
-            syncfs: config.syncfs == Some(true),
         };
         let calls = Arc::new(Calls::default());
         let measured = Arc::new(OnceLock::new());
         let metrics_socket = serve_metrics(&config, credentials, calls.clone(), measured.clone())?;
-        let report = Report::Prepared {
-            options: options.clone(),
-            settings: settings.clone(),
-            proc_id: proc_id(),
-            answers_syncfs: true,
-        };
+        let report =
+            Report::Prepared { options: options.clone(), settings: settings.clone(), proc_id: proc_id() };
         link.report_with(report, metrics_socket.as_ref().map(AsFd::as_fd))?;
 
         let table_file = link.await_table()?;
@@ -169,10 +165,7 @@ impl Server {
             bail!("the supervisor has not sent /dev/fuse");
         };
         let makes_own_calls = check_privileges().is_ok();
-        ensure!(
-            mount.is_some() || !makes_own_calls || role != REPLACEMENT,
-            "the mount's supervisor is too old for this release; unmount, and mount again"
-        );
+        ensure!(!mount.as_ref().is_some_and(|mount| mount.has_lost_syncfs), older_releases::TOO_OLD);
         let lacks_syncfs =
             !options.read_only && !names_snapshot(&config.subdir) && !gets_syncfs(mount.as_ref());
         let buffers_writes = !lacks_syncfs || config.buffer_without_syncfs;
@@ -303,7 +296,7 @@ impl Drop for Server {
 }
 
 fn gets_syncfs(mount: Option<&MountState>) -> bool {
-    mount.is_some_and(|mount| mount.device_number.is_of_block_mount() && !mount.has_lost_syncfs)
+    mount.is_some_and(|mount| mount.device_number.is_of_block_mount())
 }
 
 /// Has the supervisor drop the mapped pages if this process is not running when it should begin to.

@@ -1,7 +1,7 @@
 //! The life of a call: it is admitted once, attempted until it succeeds or fails, and answered from its
 //! stored outcome.
 
-use catena_types::{ClientId, Epoch, Feature, InodeId};
+use catena_types::{ClientId, Epoch, InodeId};
 use catena_wire::meta::{
     AfterCommit, Call, Commit, Error, InodeInfo, LeaseMode, Operation, Reply, Response, Serial, UNLIMITED,
     Want,
@@ -279,10 +279,8 @@ impl Volume {
         if waiter.sequence < session.oldest_in_flight {
             return Err(Error::Invalid.into());
         }
-        // An old client stops when the manager tells it the level, but it may be cut off from the manager. `Forbidden`
-        // is an error that it can decode.
-        if self.tree.format_level.allows(Feature::Snapshots) && session.newest_level < self.tree.format_level
-        {
+        // An old client stops when the manager tells it the level, but it may be cut off from the manager.
+        if session.newest_level < Some(self.tree.format_level) {
             return Err(Error::Forbidden.into());
         }
         if let Some(&error) = session.failed.get(&waiter.sequence) {

@@ -74,10 +74,10 @@ pub struct Session {
     pub(super) owes_claims_since: Option<Moment>,
     /// For a guest that has joined this leader: the credentials that its session and its holds count against.
     pub credentials: Option<CredentialsId>,
-    /// The highest format level that the client knows.
-    pub newest_level: FormatLevel,
-    /// It has taken over from the previous release, which gives its leases back before it has found its stores.
-    pub(super) has_older_predecessor: bool,
+    /// The highest format level that the client knows, once it has tried to join this leader.
+    pub newest_level: Option<FormatLevel>,
+    /// It has taken over from a session that has not told this leader which files may have stores.
+    pub(super) has_unclaimed_predecessor: bool,
     poll: Option<(Ticket, Moment)>,
     /// The silence that earlier leaders had counted before `last_heard`.
     inherited_silence: Duration,
@@ -112,8 +112,7 @@ impl Session {
         if current { Ok(()) } else { Err(Error::Rejoin { floor: self.floor }) }
     }
 
-    /// A successor has been told of sizes before its claims showed what it follows. If it is of an earlier release, it
-    /// follows nothing, and could read no answer to a poll that had such a notice.
+    /// A successor has been told of sizes before its claims showed what it follows.
     fn withdraw_needless_size_notices(&mut self) {
         self.notices.retain(|(_, notice)| match notice {
             Notice::SizeChanged { inode, .. } => self.size_notices.contains_key(inode),
@@ -331,7 +330,7 @@ impl Volume {
         self.record_heard(client);
         let session = self.sessions.get_mut(&client).expect("it was just found");
         let join_serial = session.floor;
-        session.newest_level = newest_level;
+        session.newest_level = Some(newest_level);
         if floor != Some(join_serial) && (floor.is_some() || session.joining.is_some()) {
             return Err(Error::Rejoin { floor: join_serial });
         }
@@ -373,7 +372,7 @@ impl Volume {
                 self.stop_awaiting(client);
             }
         }
-        let is_unknown = self.session(client).has_older_predecessor && !expired;
+        let is_unknown = self.session(client).has_unclaimed_predecessor && !expired;
         overtaken.retain(|&inode| !is_unknown && !self.may_have_stores(inode, client));
         Ok(Joined { join_serial, expired, lost, unlocked, overtaken })
     }

@@ -53,9 +53,8 @@ impl Volume {
     /// leases are then withheld for as long as this waits.
     pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
         match self.sync(waiter, inode)?.dropped {
-            // An older client could never clear the error.
-            Some(_) if self.knows_sync_states(waiter.client) => Err(Error::DroppedWrites.into()),
-            _ => self.check_not_in_doubt(waiter, inode),
+            Some(_) => Err(Error::DroppedWrites.into()),
+            None => self.check_not_in_doubt(waiter, inode),
         }
     }
 
@@ -168,14 +167,12 @@ impl Volume {
     /// that the owner has begun to: the grant may never reach it, or it may never write.
     pub(super) fn record_new_owner(&mut self, inode: InodeId, owner: ClientId, expected: Unsynced) {
         let expected = if self.may_have_other_writer(inode, owner) { Unsynced::Nothing } else { expected };
-        self.record_unsynced(inode, owner, expected);
-        let will_ask = self.knows_sync_states(owner);
-        self.edit_hold(inode, owner, |hold| hold.is_new_owner = will_ask);
+        self.record_unsynced(inode, expected);
+        self.edit_hold(inode, owner, |hold| hold.is_new_owner = true);
     }
 
-    /// For an owner that is new, or has published or proposed all its writes. An older client would write without a word.
-    pub(super) fn record_unsynced(&mut self, inode: InodeId, owner: ClientId, unsynced: Unsynced) {
-        let unsynced = if self.knows_sync_states(owner) { unsynced } else { Unsynced::Writes };
+    /// For an owner that is new, or has published or proposed all its writes.
+    pub(super) fn record_unsynced(&mut self, inode: InodeId, unsynced: Unsynced) {
         self.edit_sync_state(inode, |state| state.unsynced = unsynced);
         self.forget_reports_if_intact(inode);
     }
@@ -265,11 +262,5 @@ impl Volume {
             false if state == SyncState::default() => _ = self.unstored_sync_states.remove(&inode),
             false => _ = self.unstored_sync_states.insert(inode, state),
         }
-    }
-
-    fn knows_sync_states(&self, client: ClientId) -> bool {
-        self.sessions
-            .get(&client)
-            .is_some_and(|session| session.newest_level.allows(Feature::StoredSyncStates))
     }
 }

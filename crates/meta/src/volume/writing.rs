@@ -268,7 +268,7 @@ impl Volume {
             self.unbind_emptied(inode, &commit.emptied);
         }
         match then {
-            AfterCommit::Keep => self.record_unsynced(inode, client, Unsynced::Nothing),
+            AfterCommit::Keep => self.record_unsynced(inode, Unsynced::Nothing),
             AfterCommit::Release | AfterCommit::Abandon => {
                 self.take_mode(inode, client, then == AfterCommit::Abandon)
             }

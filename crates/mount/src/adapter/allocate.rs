@@ -44,8 +44,7 @@ impl Adapter {
         }
         if extends {
             // If the answer raised the size, the kernel would zero the last page from its old size on.
-            let raised = self.sizes.raise(node, true, &|| Ok(end));
-            raised.and_then(|()| self.sizes.show_to_aliases(node, end)).map_err(|_| Errno::IO)?;
+            self.sizes.raise(node, true, &|| Ok(end)).map_err(|_| Errno::IO)?;
         }
         if mode & !libc::FALLOC_FL_KEEP_SIZE != 0 {
             lock.punch();

@@ -65,7 +65,6 @@ impl Adapter {
                 flags: libc::O_DIRECT,
                 ..TransferIn::default()
             };
-            self.write_back_aliases(node, &piece);
             let step = self.read_step(Part { header, transfer: piece }, &mut source, call, memory).and_then(
                 |filled| {
                     let buffer = &filled.joined();
@@ -93,7 +92,7 @@ impl Adapter {
             self.sizes.show_written(request.target_node, Shown::Write { request: header.unique, end });
             self.sizes.change(request.target_node, |it| it.end_write(header.unique, end, false));
         }
-        self.finish_inherited(request.target_node, Handle(request.target))?;
+        self.finish_inherited(Handle(request.target))?;
         Ok(WriteOut { size: copied as u32, _pad: 0 })
     }
 

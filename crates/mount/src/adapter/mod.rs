@@ -248,16 +248,7 @@ impl Adapter {
             self.own_files.close(inode, header.opcode == opcode::FSYNC);
         }
         match header.opcode {
-            // The kernel has written back the stores to this node's pages, but not those to an alias's.
-            opcode::FSYNC | opcode::FLUSH => {
-                let handle = Handle(arguments.clone().take()?);
-                self.files.drop_pages_of_aliases(inode, node, || match header.opcode {
-                    opcode::FSYNC => self.client.is_open_for_writing(inode),
-                    _ => self.client.is_writable(handle),
-                });
-                self.check_kept_pages(Check::File(inode));
-            }
-            opcode::RELEASE => self.check_kept_pages(Check::File(inode)),
+            opcode::FSYNC | opcode::FLUSH | opcode::RELEASE => self.check_kept_pages(Check::File(inode)),
             opcode::SYNCFS => self.check_kept_pages(Check::All),
             _ => {}
         }
@@ -274,7 +265,6 @@ impl Adapter {
             }
             opcode::FALLOCATE => {
                 let _zeroing = self.fallocate(node, header, arguments.take()?)?;
-                self.finish_inherited_resize(node)?;
                 reply_early(&[]);
                 return Ok(None);
             }
@@ -286,7 +276,6 @@ impl Adapter {
             }
             opcode::SETATTR => {
                 let (answer, _zeroing) = self.setattr(node, header, arguments.take()?)?;
-                self.finish_inherited_resize(node)?;
                 reply_early(&answer);
                 return Ok(None);
             }

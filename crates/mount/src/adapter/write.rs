@@ -78,7 +78,7 @@ impl Adapter {
         let accepted = || {
             if bytes.len() >= MIN_EARLY_REPLY_BYTES
                 && self.files.nodes_with_pages(inode).is_empty()
-                && !self.is_inherited(node, Handle(request.handle))
+                && !self.must_sync(Handle(request.handle))
                 && self.sizes.may_answer_early(node, in_place)
             {
                 answer(true);
@@ -97,7 +97,7 @@ impl Adapter {
         self.files
             .change_bytes(inode, node, changed, || match uncopied {
                 None => self.store(node, write, may_be_append, known_kind, options),
-                Some([]) => self.finish_inherited(node, Handle(request.handle)),
+                Some([]) => self.finish_inherited(Handle(request.handle)),
                 Some(bytes) => {
                     let request = part.for_bytes(&(end - bytes.len() as u64..end)).transfer;
                     let options = WriteOptions { zero_copy: None, ..options };
@@ -150,7 +150,7 @@ impl Adapter {
         if options.ends_with_sync {
             self.client.sync_own_writes(handle).errno()?;
         }
-        self.finish_inherited(node, handle)
+        self.finish_inherited(handle)
     }
 
     /// Runs only if the kind makes a difference, since it may have to inspect the caller, and to ask the kernel for its size.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::records::{FAILED_WRITE, FILE, Records, Saved};
 use super::refusals::Refusals;
@@ -52,7 +52,7 @@ struct Summary {
     has_pages: bool,
 }
 
-/// The layout of a [`Summary`] in the recovery table, which release 0.1.0 set.
+/// The layout of a [`Summary`] in the recovery table.
 #[derive(Default, Serialize, Deserialize)]
 struct Record {
     node: u64,
@@ -67,13 +67,8 @@ struct Record {
     updater: Option<u32>,
     access: ((u32, u32, u16), u8),
     has_pages: bool,
-    /// Those of `earlier_sizes` that a raise has passed. Release 0.1.0 ignores it, and its own records end before it.
-    #[serde(deserialize_with = "unless_ended")]
+    /// Those of `earlier_sizes` that a raise has passed.
     passed: Option<Vec<Range<u64>>>,
-}
-
-fn unless_ended<'de, D: Deserializer<'de>, T: Deserialize<'de>>(rest: D) -> Result<Option<T>, D::Error> {
-    Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
 impl KernelFile {
@@ -135,20 +130,5 @@ impl KernelFile {
             ..Record::default()
         };
         records.save(&mut self.saved, FILE, &record);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_record_may_end_before_its_passed_sizes() {
-        let decode = |bytes: &[u8]| postcard::from_bytes::<Record>(bytes).map(|it| (it.has_pages, it.passed));
-        let record = Record { has_pages: true, passed: Some(Vec::new()), ..Record::default() };
-        let mut buffer = [0; 64];
-        let bytes = postcard::to_slice(&record, &mut buffer).unwrap();
-        assert_eq!(decode(bytes), Ok((true, Some(Vec::new()))));
-        assert_eq!(decode(&bytes[..bytes.len() - 2]), Ok((true, None)));
     }
 }

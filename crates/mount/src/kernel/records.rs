@@ -227,6 +227,11 @@ impl Records {
         }
     }
 
+    /// For a process that cannot take over. Dropping a record no longer removes it.
+    pub fn close(&self) {
+        self.table.close();
+    }
+
     /// Fails if a successor would refuse the table.
     pub fn check_complete(&self) -> anyhow::Result<()> {
         ensure!(!self.table.is_kept() || self.markers.lock().complete.is_some(), INCOMPLETE);

@@ -9,7 +9,7 @@
 mod backoff;
 mod control;
 pub mod guard;
-mod process;
+pub mod process;
 pub mod protocol;
 pub mod succession;
 mod watchdog;
@@ -91,7 +91,6 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
         Supervisor::new(state.pid_file.map(path_of), settings, descriptors.table, descriptors.slots)?;
     let device = Arc::new(Device::inherit(descriptors.device, negotiated));
     supervisor.oom_score_adjustment = state.oom_score_adjustment;
-    supervisor.has_lost_syncfs = state.has_lost_syncfs;
     supervisor.watchdog =
         descriptors.mapped_nodes.map(|file| Watchdog::new(file, device.clone())).transpose()?;
     let listener = Listener::bind(state.device_number)?;
@@ -202,7 +201,6 @@ struct Supervisor {
     is_unmounted: bool,
     /// The old process has been told to hand over. Only a process that serves can save the stores, so a stop waits for one.
     is_handing_over: bool,
-    has_lost_syncfs: bool,
     backoff: Backoff,
     oom_score_adjustment: Option<i32>,
     pid_file: Option<PathBuf>,
@@ -229,7 +227,6 @@ impl Supervisor {
             is_stopping: false,
             is_unmounted: false,
             is_handing_over: false,
-            has_lost_syncfs: false,
             backoff: Backoff::default(),
             oom_score_adjustment: oom_score.and_then(|text| text.trim().parse().ok()),
             pid_file,
@@ -344,7 +341,7 @@ impl Supervisor {
             pid_file: self.pid_file.as_ref().map(|path| path.as_os_str().as_bytes().into()),
             oom_score_adjustment: self.oom_score_adjustment,
             notify_socket: std::env::var(NOTIFY_VARIABLE).ok(),
-            has_lost_syncfs: self.has_lost_syncfs,
+            has_lost_syncfs: false,
         }
     }
 

@@ -76,9 +76,6 @@ pub enum Report {
         settings: String,
         /// The process's ID in `/proc`, which may belong to another PID namespace than the supervisor.
         proc_id: Option<u32>,
-        /// Always true. The previous release's supervisor reads it.
-        #[serde(default)]
-        answers_syncfs: bool,
     },
     Resumed {},
     /// May carry the file of [`MappedNodes`](crate::fuse::MappedNodes).
@@ -104,9 +101,6 @@ pub struct MountOptions {
     pub subdir: PathBuf,
     pub read_only: bool,
     pub max_request_kib: Option<u32>,
-    /// Whether `--syncfs` was asked for. Only a supervisor from before that was the default compares it.
-    #[serde(default)]
-    pub syncfs: bool,
 }
 
 /// What a supervisor knows about its mount, and the one that replaces it needs.
@@ -119,7 +113,8 @@ pub struct MountState {
     pub oom_score_adjustment: Option<i32>,
     /// The value of [`NOTIFY_VARIABLE`].
     pub notify_socket: Option<String>,
-    /// An early release has answered `ENOSYS` to `SYNCFS`, after which the kernel never sends that request again.
+    /// A release before 0.3.0 has answered `ENOSYS` to `SYNCFS`, after which the kernel never sends that request again.
+    /// Such a mount is [not taken over](crate::older_releases).
     #[serde(default)]
     pub has_lost_syncfs: bool,
 }
@@ -213,9 +208,9 @@ impl AsFd for Channel {
 mod tests {
     use super::*;
 
-    /// Supervisors of the first release may still be running, so these texts must never change.
+    /// Supervisors of release 0.3.0 may still be running, so these texts must never change.
     #[test]
-    fn the_messages_of_the_first_supervisor_are_still_understood_both_ways() {
+    fn the_messages_of_an_older_supervisor_are_still_understood_both_ways() {
         fn check<T: Serialize + DeserializeOwned>(text: &str) {
             let (old, new) = (text.parse().unwrap(), serde_json::from_str::<T>(text).unwrap());
             assert!(is_within(&old, &serde_json::to_value(new).unwrap()), "{text}");
@@ -239,8 +234,6 @@ mod tests {
         [
             r#"{"Prepared":{"settings":"","proc_id":7,
                 "options":{"cluster":"c","subdir":"/","read_only":true,"max_request_kib":128}}}"#,
-            r#"{"Prepared":{"settings":"","proc_id":7,
-                "options":{"cluster":"c","subdir":"/","read_only":false,"max_request_kib":null,"syncfs":true}}}"#,
             r#"{"Resumed":{}}"#,
             r#"{"Serving":{}}"#,
             r#"{"HandedOver":{}}"#,

@@ -126,7 +126,7 @@ impl Sizes {
             found.allocated_bytes = found.allocated_bytes.max(found.size);
         }
         self.client.await_followers(inode, found.size).errno()?;
-        self.show_to_aliases(node, found.size).map(|()| found)
+        Ok(found)
     }
 
     /// Whether a `stat` could get less than `size` from the kernel. A truncate's size counts only once its caller has woken
@@ -146,7 +146,6 @@ impl Sizes {
             let found = self.client.getattr(inode).errno()?;
             self.client.await_followers(inode, found.size).errno()?;
             self.raise_from(node, (found.size, epoch), true, &fetch)?;
-            self.show_to_aliases(node, found.size)?;
             if self.look(node, RememberedSize::high) > found.size {
                 self.lower_by_stat(&lock, &fetch)?;
             }

@@ -1,7 +1,7 @@
 //! **Before a reply shows a program that a file reaches some offset, the kernel knows that it does.** Otherwise the program's
 //! next `sendfile`, copy, asynchronous read or page fault could end before bytes that it has just read or written.
 //!
-//! [`Sizes::show`] ensures that, for every node of the file. It raises the remembered size to one that the file has had, and
+//! [`Sizes::show`] ensures that. It raises the remembered size to one that the file has had, and
 //! never to the end of the bytes shown, which may lie inside a record.
 
 use std::sync::Arc;
@@ -51,13 +51,6 @@ impl Sizes {
     pub fn may_answer_early(&self, node: u64, shown: Shown) -> bool {
         self.look(node, RememberedSize::high) < INFLATED_SIZE
             && self.nodes_that_miss(self.inode(node), |other| shown.to(other == node)).is_empty()
-    }
-
-    /// Call before a reply that gives `node` a size. The kernel does not pass that on to the file's other nodes.
-    pub fn show_to_aliases(self: &Arc<Self>, node: u64, size: u64) -> Result<()> {
-        let inode = self.inode(node);
-        let nodes = self.nodes_that_miss(inode, |other| Shown::Size(if other == node { 0 } else { size }));
-        self.show(&nodes, true, &|| self.client.size(inode))
     }
 
     /// For a call that has failed, and may have extended the file first.

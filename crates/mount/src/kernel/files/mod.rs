@@ -35,6 +35,11 @@ impl Files {
             let table = KernelFile::restore_all(records)?;
             anyhow::Ok((Arc::new(nodes.join().expect("a panic ends the process")?), table))
         })?;
+        // Only releases before 0.3.0 gave a regular file several nodes, whose pages would disagree.
+        if nodes.with_aliases().iter().any(|node| table.contains_key(node)) {
+            records.close();
+            anyhow::bail!(crate::older_releases::TOO_OLD);
+        }
         Ok(Self {
             device,
             nodes,

@@ -34,8 +34,6 @@ impl Files {
     }
 
     /// Serves a request that fills the pages of `bytes`.
-    ///
-    /// Only one of a file's nodes has any one page, so that all mappings on this host show the same bytes.
     pub fn read_pages<T>(
         &self,
         inode: InodeId,
@@ -45,39 +43,12 @@ impl Files {
         mut read: impl FnMut() -> Result<T>,
     ) -> Result<T> {
         self.change(node, |file| file.has_pages = true);
-        let mut read = || {
+        self.page_reads.serve(inode, node, bytes.clone(), wait, || {
             if self.may_have_writable_mapping(node) {
                 self.read_buffers.note_page_read(inode, &bytes);
             }
             read()
-        };
-        if self.aliases_with_pages(inode, node).is_empty() {
-            let outcome = self.page_reads.serve(inode, node, bytes.clone(), wait, &mut read);
-            // An alias's first read may have gone around this one.
-            if self.aliases_with_pages(inode, node).is_empty() {
-                return outcome;
-            }
-        }
-        self.page_reads.serve_in_turn(inode, node, bytes.clone(), wait, || {
-            for alias in self.aliases_with_pages(inode, node) {
-                self.page_reads.drop_other_pages(&self.device, alias, &bytes);
-            }
-            read()
         })
-    }
-
-    /// Call before a direct read through `node`, for which the kernel writes back only that node's pages.
-    pub fn write_back_aliases(
-        &self,
-        inode: InodeId,
-        node: u64,
-        bytes: Range<u64>,
-        is_writable: impl FnOnce() -> bool,
-    ) {
-        let aliases = self.aliases_with_pages(inode, node);
-        if !aliases.is_empty() && is_writable() {
-            let _ = self.drop_for_change(aliases, &bytes);
-        }
     }
 
     /// The drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the request that is
@@ -103,10 +74,6 @@ impl Files {
         with_extensible_deadline(drop_pages, |_| moved_at().elapsed() < max_stall).is_some()
     }
 
-    fn aliases_with_pages(&self, inode: InodeId, node: u64) -> Vec<u64> {
-        self.nodes_with_pages(inode).into_iter().filter(|&alias| alias != node).collect()
-    }
-
     /// Roughly the file's size, if the node may have pages.
     pub fn size_if_paged(&self, node: u64) -> Option<u64> {
         self.look(node, |file| file.has_pages.then_some(file.paged_size))?
@@ -114,19 +81,7 @@ impl Files {
 
     /// Has the kernel write back and drop the file's pages.
     pub fn drop_pages(&self, inode: InodeId) {
-        self.drop_pages_of(self.nodes_with_pages(inode));
-    }
-
-    /// As [`Self::drop_pages`], for the file's nodes other than `node`.
-    pub fn drop_pages_of_aliases(&self, inode: InodeId, node: u64, is_writable: impl FnOnce() -> bool) {
-        let aliases = self.aliases_with_pages(inode, node);
-        if !aliases.is_empty() && is_writable() {
-            self.drop_pages_of(aliases);
-        }
-    }
-
-    fn drop_pages_of(&self, nodes: Vec<u64>) {
-        for node in nodes {
+        for node in self.nodes_with_pages(inode) {
             // Modified pages must be written back in order, so they are not shared out.
             let size = self.size_if_paged(node).filter(|_| !self.may_have_writable_mapping(node));
             let shares = shares(size.unwrap_or(0), *THREADS);
