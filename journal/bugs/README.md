@@ -48,13 +48,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
 | [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
-| [An append on a cut-off host took the inflated size for its position](append-took-the-inflated-size.md) | wrong answer |
 | [An asynchronous read beside an append can end inside a record](asynchronous-read-ends-inside-a-record.md) | wrong answer |
 | [`copy_file_range` tears chunks if its target has ever been mapped](copy-into-a-once-mapped-file-tears-chunks.md) | wrong answer |
 | [An asynchronous read can have a file's new bytes and its old length](cut-read-mixes-new-bytes-with-an-old-length.md) | wrong answer |
 | [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
 | [A long append that fails can leave its first bytes in the log](failed-long-append-leaves-its-first-bytes.md) | wrong answer |
-| [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
 | [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
 | [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
@@ -109,7 +107,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [An append on a cut-off host took the inflated size for its position](append-took-the-inflated-size.md) | wrong answer |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
+| [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [Before Linux 6.6, every shared mapping fails with `ENODEV`](shared-mappings-fail-before-linux-6-6.md) | broken promise |
 

@@ -328,7 +328,6 @@ def read_at_the_old_end_while_frozen(lab: Lab, with_supervisor: bool) -> object:
     return attempt(lambda: AsyncIo.read(reader, 1, 1).wait())
 
 
-@known_issue("false-end-of-file-at-the-remembered-size")
 def test_a_frozen_serving_process_causes_no_false_end_of_file(lab: Lab) -> None:
     expect(read_at_the_old_end_while_frozen(lab, with_supervisor=False) != 0, "the read ends at the old size")
 

@@ -147,11 +147,16 @@ impl Server {
         let calls = Arc::new(Calls::default());
         let measured = Arc::new(OnceLock::new());
         let metrics_socket = serve_metrics(&config, credentials, calls.clone(), measured.clone())?;
-        let report =
-            Report::Prepared { options: options.clone(), settings: settings.clone(), proc_id: proc_id() };
+        let report = Report::Prepared {
+            options: options.clone(),
+            settings: settings.clone(),
+            proc_id: proc_id(),
+            lists_followed_nodes: true,
+        };
         link.report_with(report, metrics_socket.as_ref().map(AsFd::as_fd))?;
 
-        let table_file = link.await_table()?;
+        let (table_file, followed) = link.await_table()?;
+        let followed_file = followed.as_fd().try_clone_to_owned()?;
         let table = RecoveryTable::open(table_file.try_clone()?).context("cannot open the recovery table")?;
         let client = prepared.resume(table.clone()).context("cannot reach the cluster")?;
         let root = root::find(&client, &config.subdir, &table)?;
@@ -195,7 +200,8 @@ impl Server {
             own.serve().context("cannot make a private mount, which a read-only mount needs (Linux 5.15)")?;
         }
         let copy_bytes = (config.mapping_copies_mib as usize) << 20;
-        let mut adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
+        let mut adapter =
+            Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table, followed)?;
         adapter.is_read_only = options.read_only;
         if !buffers_writes {
             adapter.stop_buffering();
@@ -208,6 +214,7 @@ impl Server {
                 table: table_file,
                 device: device_file,
                 slots: slots_file,
+                followed_nodes: followed_file,
                 mapped_nodes: Some(adapter.mapped.as_fd().try_clone_to_owned()?),
                 read_ahead: read_ahead_file,
                 metrics_socket,

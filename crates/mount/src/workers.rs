@@ -331,7 +331,9 @@ impl Workers {
         tracing::warn!(opcode, pid, "a call fails with EIO, because the process that was serving it died");
         let call = self.calls.begin(request.header);
         // This fails only if the caller is being killed, the mount is closing, or the file is gone.
-        let _ = call.as_ref().map(|call| call.interrupt.guard(|| self.adapter.fence_inherited(request)));
+        let _ =
+            call.as_ref().map(|call| call.interrupt.guard(|| self.adapter.fence_inherited(request.clone())));
+        self.adapter.sizes.deflate_for_inherited(&request, &|| !self.calls.is_closed());
         self.calls.metrics.failed(Errno::IO);
         self.device.reply(unique, Err(Errno::IO));
     }

@@ -206,6 +206,13 @@ impl Client {
         )
     }
 
+    /// Fails as an append through the handle would, if it has lost its file or an earlier write.
+    pub fn check_may_append(&self, handle: Handle) -> Result<()> {
+        let file = self.core.handles.writable(handle)?;
+        let state = file.inode.state.lock();
+        file.check_appends(&state).inspect_err(|_| file.record_report(&state))
+    }
+
     fn change<T>(
         &self,
         handle: Handle,

@@ -64,6 +64,7 @@ use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, GETATTR_FH, InHeader, Rename2In, TransferIn,
     WRITE_CACHE, WriteOut, opcode,
 };
+use crate::fuse::followed_nodes::FollowedNodes;
 use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request, Retrievals, processes};
 use crate::kernel::access::Access;
 use crate::kernel::approvals::Approvals;
@@ -148,9 +149,10 @@ impl Adapter {
         read_ahead: Option<ReadAheadSetting>,
         mapping_copy_bytes: usize,
         table: &RecoveryTable,
+        followed: FollowedNodes,
     ) -> anyhow::Result<Self> {
         let records = Records::open(table)?;
-        let files = Arc::new(Files::restore(device.clone(), &records)?);
+        let files = Arc::new(Files::restore(device.clone(), &records, followed)?);
         let (notified, holding, evicting) = (files.clone(), files.clone(), files.clone());
         client.inspect_with(lock_holders::ProcInspector::default());
         crate::kernel::page_reads::keep_threads_for_drops();
@@ -219,6 +221,9 @@ impl Adapter {
         }
         if let Some(answer) = self.answer_own_call(request.header) {
             return answer.map(|answer| Some(Answer::Small(answer)));
+        }
+        if let Some(errno) = self.sizes.serve_supervisors_hold(&request) {
+            return Err(errno);
         }
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
@@ -397,8 +402,14 @@ impl Adapter {
             opcode::STATFS => self.statfs(inode),
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(header, arguments.take()?),
-            opcode::SETXATTR => self.setxattr(header, arguments),
-            opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
+            opcode::SETXATTR | opcode::REMOVEXATTR => {
+                let outcome = match header.opcode {
+                    opcode::SETXATTR => self.setxattr(header, arguments),
+                    _ => self.removexattr(inode, arguments.name()?),
+                };
+                self.sizes.deflate(node, None);
+                outcome
+            }
 
             opcode::CREATE => self
                 .create(header, node, arguments.take()?, arguments.name()?)

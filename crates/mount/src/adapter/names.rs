@@ -120,7 +120,9 @@ impl Adapter {
         lock.measure()?;
         self.write_back_stores(self.nodes.inode(node));
         self.entry(header, parent, name, |dentry| {
-            self.client.link(self.nodes.inode(node), dentry.parent, name).map(|found| lock.keep_size(found))
+            let linked = self.client.link(self.nodes.inode(node), dentry.parent, name);
+            self.sizes.deflate(node, Some(lock));
+            linked.map(|found| lock.keep_size(found))
         })
     }
 
@@ -220,6 +222,9 @@ impl Adapter {
         }
         let entry = self.reply_with_entry(header, &dentry, attributes);
         self.sizes.note_follower(attributes.inode.0, follower);
+        let handle = Handle(open.handle);
+        self.list_if_readable(attributes.inode.0, handle, request.flags)
+            .inspect_err(|_| drop(self.client.release(handle)))?;
         Ok([entry, encode(open)].concat())
     }
 
@@ -227,8 +232,11 @@ impl Adapter {
         let dentry = self.nodes.dentry(parent, name);
         let removed = self.client.last_found(dentry.parent, name);
         self.doubt_links(&dentry);
-        self.approvals
-            .request(header, &[&dentry], |by| self.client.remove_as(by, dentry.parent, name, directory))?;
+        let outcome = self
+            .approvals
+            .request(header, &[&dentry], |by| self.client.remove_as(by, dentry.parent, name, directory));
+        removed.into_iter().for_each(|removed| self.sizes.deflate(removed.0, None));
+        outcome?;
         removed.into_iter().for_each(|removed| self.nodes.note_removal(removed, &dentry));
         Ok(())
     }
@@ -271,7 +279,7 @@ impl Adapter {
         let rename = |by| self.client.rename_as(by, (from.parent, &from.name), (to.parent, &to.name), mode);
         self.doubt_links(&to);
         self.own_renames.forget(&to);
-        self.own_renames.run(&directories, || {
+        let outcome = self.own_renames.run(&directories, || {
             self.approvals.request(header, &[&from, &to], rename)?;
             match other {
                 Some(other) if mode == RenameMode::Exchange => self.nodes.note_move(other, &to, &from),
@@ -280,8 +288,9 @@ impl Adapter {
             }
             moved.into_iter().for_each(|moved| self.nodes.note_move(moved, &from, &to));
             Result::Ok(())
-        })?;
-        Ok(Vec::new())
+        });
+        moved.into_iter().chain(other).for_each(|locked| self.sizes.deflate(locked.0, None));
+        outcome.map(|()| Vec::new())
     }
 
     /// A rename or a link makes the file's writes durable, and the stores to its mappings are among them. Only a drop

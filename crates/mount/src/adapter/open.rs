@@ -27,11 +27,19 @@ impl Adapter {
         let handle = Handle(open.handle);
         let follower = Follower::of(header.pid, request.flags);
         self.sizes.note_follower(node, follower);
+        self.list_if_readable(node, handle, request.flags)
+            .inspect_err(|_| drop(self.client.release(handle)))?;
         let follow = |()| if follower.is_some() { self.sizes.follow(inode, handle) } else { Ok(()) };
-        self.sizes.admit_open(node).and_then(follow).inspect_err(|_| drop(self.client.release(handle)))?;
+        self.sizes.admit_open(node).and_then(follow).inspect_err(|_| _ = self.release(node, handle))?;
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);
         Ok(open)
+    }
+
+    /// Has the supervisor inflate the size if this process cannot.
+    pub(super) fn list_if_readable(&self, node: u64, handle: Handle, flags: i32) -> Result<()> {
+        let is_readable = matches!(flags & libc::O_ACCMODE, libc::O_RDONLY | libc::O_RDWR);
+        if is_readable { self.files.list(node, handle) } else { Ok(()) }
     }
 
     fn open(&self, inode: InodeId, header: InHeader, request: OpenIn) -> Result<OpenOut> {
@@ -67,6 +75,7 @@ impl Adapter {
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
         let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
+        self.files.unlist(node, handle);
         if !self.client.is_open_for_writing(inode) {
             self.check_kept_pages(Check::ClosedFile(inode));
         }

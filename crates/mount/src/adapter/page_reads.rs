@@ -64,7 +64,9 @@ impl Adapter {
                 Ok(fit.end(&filled, may_be_fault)?.then_some(filled))
             })?;
             // Drops no longer go around this read, so one that begins after this check drops these pages too.
-            if let Some(filled) = filled.filter(|_| lease.holds()) {
+            if let Some(filled) =
+                filled.filter(|it| lease.holds() && self.sizes.may_fill(node, header, it.length() < length))
+            {
                 break filled;
             }
         };

@@ -5,6 +5,7 @@ use zerocopy::FromBytes;
 
 use super::abi::InHeader;
 
+#[derive(Clone)]
 pub struct Request<'bytes> {
     pub header: InHeader,
     pub arguments: Arguments<'bytes>,

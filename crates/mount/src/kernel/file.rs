@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::files::Listed;
 use super::records::{FAILED_WRITE, FILE, Records, Saved};
 use super::refusals::Refusals;
 use super::sizes::{Caller, RememberedSize, Update};
@@ -37,6 +38,7 @@ pub struct KernelFile {
     pub has_waiting_truncate: bool,
     pub lowering: Option<catena_client::Interrupt>,
     pub written_back_at: Option<std::time::Instant>,
+    pub(super) listed: Option<Box<Listed>>,
     /// What `saved` holds.
     summary: Option<Summary>,
     saved: Saved,

@@ -324,6 +324,21 @@ impl RememberedSize {
         }
     }
 
+    /// The supervisor is inflating the size, or has done so. It first sees to it that no earlier answer can undo that.
+    pub fn note_inflation(&mut self, is_applied: bool) {
+        let passed = Passed { sizes: self.low..=self.high.min(INFLATED_SIZE - 1), last_request: u64::MAX };
+        if !passed.sizes.is_empty() && !self.passed.contains(&passed) {
+            self.pass(passed);
+        }
+        (self.high, self.highest) = (self.high.max(INFLATED_SIZE), self.highest.max(INFLATED_SIZE));
+        if is_applied {
+            (self.applied, self.low) = (self.applied.max(INFLATED_SIZE), self.low.max(INFLATED_SIZE));
+            if let Update::Resizing { promised } = &mut self.update {
+                *promised = Some(INFLATED_SIZE).max(*promised);
+            }
+        }
+    }
+
     fn pass(&mut self, passed: Passed) {
         self.passed.push(passed);
         if self.passed.len() > MAX_PASSED {

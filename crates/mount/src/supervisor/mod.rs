@@ -6,9 +6,11 @@
 //!
 //! Invariant: at most one serving process has been given the recovery table and can still run.
 
+pub mod appenders;
 mod backoff;
 mod control;
 pub mod guard;
+mod inflater;
 pub mod process;
 pub mod protocol;
 pub mod succession;
@@ -34,10 +36,12 @@ use self::backoff::Backoff;
 use self::control::{Caller, Listener};
 pub use self::control::{Remount, RunningMount};
 use self::guard::Connection;
+use self::inflater::Inflater;
 use self::process::{Ending, Event, Process, Program};
 use self::protocol::{FIRST, MountOptions, MountState, NOTIFY_VARIABLE, Order, REPLACEMENT, RESTART, Report};
 use self::succession::{Descriptors, Standby, Succession};
 use self::watchdog::Watchdog;
+use crate::fuse::followed_nodes::FollowedNodes;
 use crate::fuse::{
     Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, keep_answering_destroy, slots,
 };
@@ -93,6 +97,9 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
     supervisor.oom_score_adjustment = state.oom_score_adjustment;
     supervisor.watchdog =
         descriptors.mapped_nodes.map(|file| Watchdog::new(file, device.clone())).transpose()?;
+    supervisor.followed = Arc::new(FollowedNodes::open(descriptors.followed_nodes)?);
+    supervisor.inflater =
+        Some(Inflater::start(supervisor.followed.clone(), device.clone(), state.device_number)?);
     let listener = Listener::bind(state.device_number)?;
 
     let process = adopt();
@@ -122,7 +129,7 @@ fn run_until_unmounted(mut supervisor: Supervisor, mut process: Process, mut mou
     let unmounting = begin_unmounting(mount.mounted.take());
     let stopped = supervised.and_then(|()| supervisor.stop(&mut process));
     // Closing the device fails the requests that the unmount may still be waiting for.
-    drop((process, mount, supervisor.watchdog.take()));
+    drop((process, mount, supervisor.watchdog.take(), supervisor.inflater.take()));
     while unmounting.recv_timeout(SIGNAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         supervisor.check_signals();
     }
@@ -208,6 +215,8 @@ struct Supervisor {
     watchdog: Option<Watchdog>,
     /// That process's pidfd. It would outlive an exit that did not kill it.
     serving: Option<Arc<OwnedFd>>,
+    followed: Arc<FollowedNodes>,
+    inflater: Option<Inflater>,
     /// During a handover or a restart.
     standby: Option<Standby>,
     /// The configuration file's text, as this process read it.
@@ -232,6 +241,8 @@ impl Supervisor {
             pid_file,
             watchdog: None,
             serving: None,
+            followed: Arc::new(FollowedNodes::create()?),
+            inflater: None,
             standby: None,
             settings,
         })
@@ -311,7 +322,8 @@ impl Supervisor {
         go_on: impl Fn() -> Result<()>,
     ) -> Result<MountOptions> {
         match self.await_report(process, go_on)? {
-            Report::Prepared { options, settings, proc_id, .. } => {
+            Report::Prepared { options, settings, proc_id, lists_followed_nodes, .. } => {
+                process.lists_followed_nodes = lists_followed_nodes;
                 (process.program.settings, process.proc_id) = (settings, proc_id);
                 Ok(options)
             }
@@ -326,8 +338,12 @@ impl Supervisor {
         {
             tracing::warn!("cannot write {}: {error}", path.display());
         }
-        process
-            .order(Order::Resume { oom_score_adjustment: self.oom_score_adjustment }, &[self.table.as_fd()]);
+        if !process.lists_followed_nodes {
+            // The process would not learn of an inflation, and would let the list go out of date.
+            (self.inflater, self.followed) = (None, Arc::new(FollowedNodes::create()?));
+        }
+        let order = Order::Resume { oom_score_adjustment: self.oom_score_adjustment };
+        process.order(order, &[self.table.as_fd(), self.followed.as_fd()]);
         match self.await_report(process, go_on)? {
             Report::Resumed {} => Ok(()),
             report => Err(unexpected(&report)),
@@ -346,6 +362,10 @@ impl Supervisor {
     }
 
     fn serve(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
+        if self.inflater.is_none() {
+            self.inflater =
+                Some(Inflater::start(self.followed.clone(), mount.device.clone(), mount.device_number)?);
+        }
         let mut descriptors = vec![mount.device.as_fd(), self.slots.as_fd()];
         descriptors.extend(mount.read_ahead.as_ref().map(AsFd::as_fd));
         self.serving = process.pidfd.clone();
@@ -464,6 +484,7 @@ impl Supervisor {
             table: self.table.as_fd(),
             device: mount.device.as_fd(),
             slots: self.slots.as_fd(),
+            followed_nodes: self.followed.as_fd(),
             mapped_nodes: self.watchdog.as_ref().map(Watchdog::file),
             read_ahead: mount.read_ahead.as_ref().map(AsFd::as_fd),
             metrics_socket: old.socket(),

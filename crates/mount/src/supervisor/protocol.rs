@@ -43,12 +43,13 @@ pub const SETTINGS_VARIABLE: &str = "CATENA_SERVING_SETTINGS";
 pub const NOTIFY_VARIABLE: &str = "NOTIFY_SOCKET";
 
 const MAX_MESSAGE_BYTES: usize = 128 << 10;
-const MAX_DESCRIPTORS: usize = 8;
+const MAX_DESCRIPTORS: usize = 16;
 
 /// From the supervisor to a serving process.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Carries the recovery table's file. No other process uses the table any more.
+    /// The file of [`FollowedNodes`](crate::fuse::followed_nodes::FollowedNodes) follows, unless the supervisor is of release 0.3.0.
     Resume {
         /// The `oom_score_adj` that the mount was started with. The supervisor has lowered its own.
         oom_score_adjustment: Option<i32>,
@@ -76,6 +77,9 @@ pub enum Report {
         settings: String,
         /// The process's ID in `/proc`, which may belong to another PID namespace than the supervisor.
         proc_id: Option<u32>,
+        /// The process keeps the list of [followed nodes](crate::fuse::followed_nodes), and heeds the inflations in it.
+        #[serde(default)]
+        lists_followed_nodes: bool,
     },
     Resumed {},
     /// May carry the file of [`MappedNodes`](crate::fuse::MappedNodes).

@@ -47,6 +47,7 @@ pub struct Descriptors<File = OwnedFd> {
     pub table: File,
     pub device: File,
     pub slots: File,
+    pub followed_nodes: File,
     pub mapped_nodes: Option<File>,
     pub read_ahead: Option<File>,
     pub metrics_socket: Option<File>,
@@ -100,9 +101,13 @@ impl Succession {
     }
 
     fn send(&self, channel: &Channel, pidfd: BorrowedFd, descriptors: &Descriptors<impl AsFd>) -> Result<()> {
-        let Descriptors { table, device, slots, mapped_nodes, read_ahead, metrics_socket } = descriptors;
-        let files =
-            [table, device, slots].into_iter().chain(mapped_nodes).chain(read_ahead).chain(metrics_socket);
+        let Descriptors { table, device, slots, followed_nodes, mapped_nodes, read_ahead, metrics_socket } =
+            descriptors;
+        let files = [table, device, slots, followed_nodes]
+            .into_iter()
+            .chain(mapped_nodes)
+            .chain(read_ahead)
+            .chain(metrics_socket);
         let sent = Vec::from_iter([pidfd].into_iter().chain(files.map(AsFd::as_fd)));
         Ok(channel.send(&(self, mapped_nodes.is_some(), read_ahead.is_some()), &sent)?)
     }
@@ -133,6 +138,7 @@ impl Succession {
             table: next()?,
             device: next()?,
             slots: next()?,
+            followed_nodes: next()?,
             mapped_nodes: has_mapped_nodes.then(&mut next).transpose()?,
             read_ahead: has_read_ahead.then(&mut next).transpose()?,
             metrics_socket: next().ok(),

@@ -144,6 +144,7 @@ impl Sizes {
                 }
             }
         }
+        self.files.followed.note_caught_up();
     }
 
     /// For a size that no program has asked for, and that therefore must not cost a silent writer its unsynced writes.

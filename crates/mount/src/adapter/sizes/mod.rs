@@ -14,6 +14,7 @@ mod lower;
 mod page_reads;
 mod raise;
 mod showing;
+mod supervisor;
 
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
@@ -32,6 +33,7 @@ pub use self::page_reads::PageFit;
 use super::ToErrno;
 use crate::fuse::Device;
 use crate::fuse::abi::InHeader;
+use crate::fuse::followed_nodes::{Answering, Claim};
 use crate::fuse::own_calls::remembered_size;
 use crate::fuse::queue::Queue;
 use crate::fuse::settle::Settles;
@@ -149,7 +151,11 @@ impl Sizes {
             if self.look(node, RememberedSize::high) > found.size {
                 self.lower_by_stat(&lock, &fetch)?;
             }
-            if self.change(node, |it| it.end_seek(request.unique, request.pid, found.size)) != Some(false) {
+            let end =
+                |it: &mut RememberedSize| it.end_seek(request.unique, request.pid, found.size).then_some(());
+            if self.files.claim_answer(node, Some((Claim::Seek, Answering::on_this_thread(request))), end)
+                != Some(None)
+            {
                 return Ok(found);
             }
             pause()?;
