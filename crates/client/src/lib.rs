@@ -72,7 +72,7 @@ pub use lost_locks::{Caller, Holders, Inspector};
 pub use names::Entry;
 pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
 pub use read::keeper::LeaseKeeper;
-pub use read::pages::PageLease;
+pub use read::pages::{PageLease, StalledPages};
 pub use write::{
     KernelOffset, LongAppend, LongWrite, Merge, Rivals, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel,
 };

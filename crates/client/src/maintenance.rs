@@ -51,7 +51,10 @@ impl Core {
     /// Acts once on each session lease that is about to run out by this host's clock.
     fn drop_pages_of_expired_sessions(&self) {
         for session in self.sessions.all().iter().filter(|session| session.take_expiry()) {
-            self.inodes.of(session.volume).iter().for_each(|inode| inode.state.lock().drop_pages(true));
+            for inode in self.inodes.of(session.volume) {
+                inode.state.lock().drop_pages(true);
+                self.inodes.invalidator.mark_expired(inode.id);
+            }
         }
     }
 

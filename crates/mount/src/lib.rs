@@ -23,6 +23,7 @@ mod link;
 mod memory;
 mod metrics;
 mod older_releases;
+mod overdue_pages;
 mod privileges;
 mod root;
 mod serving;

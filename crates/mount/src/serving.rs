@@ -1,6 +1,7 @@
 //! A serving process: connects to the cluster, takes the mount over from its predecessor, and serves until its
 //! supervisor has it stop or hand over. `supervisor/protocol.rs` shows the order of the steps.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
@@ -21,7 +22,8 @@ use parking_lot::RwLockWriteGuard;
 
 use crate::adapter::Adapter;
 use crate::calls::Calls;
-use crate::fuse::own_mount::OwnMount;
+use crate::fuse::own_mount::{self, OwnMount};
+use crate::fuse::paused::{Pause, Users};
 use crate::fuse::{Device, MappedNodes, own_calls, reply_memory, slots};
 use crate::kernel::nodes::ROOT_NODE;
 use crate::link::Link;
@@ -30,7 +32,7 @@ use crate::privileges::{check_privileges, names_snapshot, proc_id};
 use crate::supervisor::protocol::{FIRST, MountOptions, MountState, Order, REPLACEMENT, RESTART, Report};
 use crate::supervisor::succession::{Descriptors, Succession};
 use crate::workers::Workers;
-use crate::{Config, metrics, older_releases, root};
+use crate::{Config, metrics, older_releases, overdue_pages, root};
 
 /// How long buffered writes may take to become durable before a handover. Calls go on meanwhile.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -53,6 +55,16 @@ pub enum Event {
     Ordered(Order, Vec<OwnedFd>),
     Unmounted,
     Failed(std::io::Error),
+}
+
+/// Programs have modified so many pages just before a handover that some cannot be dropped.
+#[derive(Debug)]
+struct PagesAreLeft;
+
+impl std::fmt::Display for PagesAreLeft {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("some mapped pages cannot be dropped; try again")
+    }
 }
 
 struct Server {
@@ -209,7 +221,9 @@ impl Server {
         adapter.set_root(root);
         let memory = Memory::new(call_bytes, zero_copy_bytes);
         keep_setting_deadline(client.clone(), adapter.mapped.clone())?;
+        calls.metrics.mapped.get_or_init(|| adapter.mapped.clone());
         if let Some(mount) = mount {
+            overdue_pages::keep_watching(client.clone(), mount.device_number, adapter.mapped.clone())?;
             let descriptors = Descriptors {
                 table: table_file,
                 device: device_file,
@@ -234,6 +248,18 @@ impl Server {
 
     /// Stops serving, and leaves everything in the recovery table. After an error, serving goes on as before.
     fn hand_over(&self) -> Result<()> {
+        match self.try_to_hand_over() {
+            Err(error) if error.is::<PagesAreLeft>() => {
+                let reason = "it keeps using mapped pages, which a handover must drop";
+                let users = Users::AllMappers(HashSet::new());
+                let _pause = Pause::begin(own_mount::number()?, users, reason);
+                self.try_to_hand_over()
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn try_to_hand_over(&self) -> Result<()> {
         let began = Instant::now();
         with_timeout(FLUSH_TIMEOUT, || self.client.drop_open_pages()).context("cannot drop mapped pages")?;
         let _small_backlog = with_timeout(FLUSH_TIMEOUT, || self.client.flush_for_handover())
@@ -280,7 +306,7 @@ impl Server {
 
     fn save_and_close(&self) -> Result<()> {
         let _records = self.workers.adapter.hand_over()?;
-        self.workers.adapter.drop_last_pages();
+        ensure!(self.workers.adapter.drop_last_pages(), PagesAreLeft);
         with_timeout(LAST_FLUSH_TIMEOUT, || self.client.hand_over())
             .context("cannot make the last writes durable")?;
         self.table.close();

@@ -30,7 +30,7 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, pieces};
-use crate::{Client, Error, Handle, Result, interrupt};
+use crate::{Client, Error, Handle, Result, StalledPages, interrupt};
 
 /// Waiting write-backs fill a queue in the kernel that all files need. After this long their pages are dropped, so that
 /// all can be answered and no more can come.
@@ -209,11 +209,10 @@ impl Client {
         waited.map_err(Error::after_partial_change).and_then(|()| file.check_writes(state))
     }
 
-    /// For bytes that were put into a page after its drop. They count as dropped writes.
-    pub fn record_lost_stores(&self, inode: InodeId) {
+    /// For bytes that the kernel has lost from its pages, or may have. They count as dropped writes.
+    pub fn record_lost_stores(&self, inode: InodeId, cause: &'static str) {
         let Some(inode) = self.core.inodes.get(inode) else { return };
-        let error = Error::io("a read filled a page of a mapping after the kernel had dropped that page");
-        owner::record_dropped_writes(&inode, &mut inode.state.lock(), error);
+        owner::record_dropped_writes(&inode, &mut inode.state.lock(), Error::io(cause));
     }
 }
 
@@ -255,13 +254,16 @@ impl Core {
             inode.changed.notify_all();
         };
         let (mut has_dropped_pages, mut interval) = (false, FIRST_READERS_INTERVAL);
+        let mut stalled = StalledPages::Await;
         while is_needed(&inode.state.lock()) {
             match inode.session.call(Operation::CheckReadersWait { inode: inode.id, has_dropped_pages }) {
                 // The other host's drop may be waiting for this one.
                 Ok(Reply::StillMapped) if !has_dropped_pages => {
                     answer_others(&mut inode.state.lock());
-                    self.inodes.invalidator.drop_other_pages.get().inspect(|it| it(inode.id, held.clone()));
-                    (has_dropped_pages, interval) = (true, FIRST_READERS_INTERVAL);
+                    let drop_others = self.inodes.invalidator.drop_other_pages.get();
+                    has_dropped_pages = drop_others.is_none_or(|it| it(inode.id, held.clone(), stalled));
+                    // If only this host's drop has stalled, meta's next answer lets the write-back go.
+                    (stalled, interval) = (StalledPages::GoAround, FIRST_READERS_INTERVAL);
                 }
                 Ok(Reply::StillRead | Reply::StillMapped) => {
                     std::thread::sleep(interval);

@@ -34,7 +34,9 @@ impl Adapter {
                 keeper = Some(self.client.lease_keeper(InodeId(header.node)).errno()?);
             }
             let (inode, exposed) = (InodeId(header.node), self.files.exposed_by(node, zeroed.clone()));
-            self.files.change_bytes(inode, node, exposed, || allocate(keeper.as_mut()))?;
+            let expect_discard = |()| self.expect_discard(node, request.handle, header, zeroed.clone());
+            self.files
+                .change_bytes(inode, node, exposed, || allocate(keeper.as_mut()).map(expect_discard))?;
             self.kept_pages.note_punch(InodeId(header.node), zeroed);
             if keeper.is_some() {
                 // A page read that needed a raise later would wait for the kernel, which waits for that page.

@@ -9,6 +9,7 @@ mod allocate;
 mod attributes;
 mod copy;
 mod deleted;
+mod discards;
 mod grafts;
 mod immutable;
 mod inherited;
@@ -69,6 +70,7 @@ use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request, R
 use crate::kernel::access::Access;
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
+use crate::kernel::discards::Discards;
 use crate::kernel::files::Files;
 use crate::kernel::kept_pages::{Check, KeptPages};
 use crate::kernel::lease_waits::LeaseWaits;
@@ -96,6 +98,7 @@ pub struct Adapter {
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     baselines: Arc<Baselines>,
+    discards: Arc<Discards>,
     windows: ReadAheadWindows,
     approvals: Approvals,
     retries: Retries,
@@ -157,7 +160,8 @@ impl Adapter {
         client.inspect_with(lock_holders::ProcInspector::default());
         crate::kernel::page_reads::keep_threads_for_drops();
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
-        client.on_held_write_back(move |inode, held| holding.drop_pages_outside(inode, held));
+        client
+            .on_held_write_back(move |inode, held, stalled| holding.drop_pages_outside(inode, held, stalled));
         let baselines =
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
         let adapter = Self {
@@ -173,6 +177,7 @@ impl Adapter {
             nodes: files.nodes(),
             files,
             baselines: Arc::new(baselines),
+            discards: Arc::new(Discards::restore(&records)?),
             windows: ReadAheadWindows::restore(read_ahead, &records)?,
             approvals: Approvals::restore(&records)?,
             retries: Retries::default(),
@@ -253,7 +258,12 @@ impl Adapter {
             self.own_files.close(inode, header.opcode == opcode::FSYNC);
         }
         match header.opcode {
-            opcode::FSYNC | opcode::FLUSH | opcode::RELEASE => self.check_kept_pages(Check::File(inode)),
+            opcode::FSYNC | opcode::FLUSH => self.check_kept_pages(Check::File(inode)),
+            opcode::RELEASE => {
+                let handle: u64 = arguments.clone().take()?;
+                self.discards.remove_if(node, |discard| discard.handle == handle);
+                self.check_kept_pages(Check::File(inode));
+            }
             opcode::SYNCFS => self.check_kept_pages(Check::All),
             _ => {}
         }
@@ -266,9 +276,13 @@ impl Adapter {
                 return self.write(node, header, transfer, bytes, zero_copy, &reply).map(|()| None);
             }
             opcode::COPY_FILE_RANGE => {
-                Answer::Small(encode(self.copy(node, header, arguments.take()?, call, memory)?))
+                let copy: CopyFileRangeIn = arguments.take()?;
+                let _answering = self.discards.answering(copy.target_node, header.unique);
+                reply_early(self.copy(node, header, copy, call, memory)?.as_bytes());
+                return Ok(None);
             }
             opcode::FALLOCATE => {
+                let _answering = self.discards.answering(node, header.unique);
                 let _zeroing = self.fallocate(node, header, arguments.take()?)?;
                 reply_early(&[]);
                 return Ok(None);

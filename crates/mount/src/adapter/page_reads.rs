@@ -70,8 +70,10 @@ impl Adapter {
                 break filled;
             }
         };
+        lease.record_user(header.pid, request.offset, caller::watch_progress(header.pid));
         if self.client.is_open_for_writing(inode) {
             self.baselines.record(inode, node, request.offset, &filled.joined());
+            self.keep_stores_from_discard(node, header.pid, &bytes)?;
         }
         Ok(filled)
     }

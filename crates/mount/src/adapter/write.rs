@@ -92,23 +92,10 @@ impl Adapter {
             zero_copy,
             ends_with_sync: request.flags & libc::O_DSYNC != 0,
         };
-        let uncopied = self.length_already_copied(part).map(|length| &bytes[length.min(bytes.len())..]);
         let changed = self.files.exposed_by(node, request.offset..if may_be_append { u64::MAX } else { end });
         self.files
-            .change_bytes(inode, node, changed, || match uncopied {
-                None => self.store(node, write, may_be_append, known_kind, options),
-                Some([]) => self.finish_inherited(Handle(request.handle)),
-                Some(bytes) => {
-                    let request = part.for_bytes(&(end - bytes.len() as u64..end)).transfer;
-                    let options = WriteOptions { zero_copy: None, ..options };
-                    self.store(
-                        node,
-                        Received { request, bytes, ..write },
-                        false,
-                        Some(WriteKind::Offset),
-                        options,
-                    )
-                }
+            .change_bytes(inode, node, changed, || {
+                self.store(node, write, may_be_append, known_kind, options)
             })
             .inspect_err(|&errno| {
                 self.sizes.change(node, |it| it.fail_write(header.unique));

@@ -26,6 +26,8 @@ const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
 /// The pause between two looks at a thread starts here, and grows by a quarter each time.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Far longer than a thread takes to act on an answer.
+const AMPLE_RUN_TIME: Duration = Duration::from_micros(500);
 /// The place of the `PF_` flags, for [`stat_field`].
 const FLAGS: usize = 6;
 /// About 7 ms of pauses.
@@ -167,19 +169,26 @@ pub fn is_runnable(thread: u32) -> bool {
     ThreadState::of(&directory(thread)) == ThreadState::Runnable
 }
 
+/// The result is true for as long as [`await_progress`] would wait, if that began with the result's first call.
+pub fn watch_progress(thread: u32) -> impl FnMut() -> bool {
+    let mut first = None;
+    move || {
+        is_runnable(thread)
+            && run_time(thread).is_some_and(|time| time <= *first.get_or_insert(time) + AMPLE_RUN_TIME)
+    }
+}
+
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
 /// far longer than that takes. A thread that waits for a core is waited for, however long that takes.
 pub fn await_progress(thread: u32) {
-    const AMPLE: Duration = Duration::from_micros(500);
-    let Some(first) = run_time(thread) else { return };
-    let mut pause = AMPLE;
-    while is_runnable(thread) && run_time(thread).is_some_and(|time| time <= first + AMPLE) {
+    let (mut is_waiting, mut pause) = (watch_progress(thread), AMPLE_RUN_TIME);
+    while is_waiting() {
         std::thread::sleep(pause);
         pause = MAX_POLL_INTERVAL.min(pause + pause / 4);
     }
 }
 
-/// A thread's truncate, punch or other change of attributes, which has been answered.
+/// A thread's truncate, punch, copy or other change of attributes, which has been answered.
 pub struct AnsweredCall {
     thread: u32,
     /// How long the thread had run its own code when it was first seen running.
@@ -208,11 +217,11 @@ impl AnsweredCall {
                     it == "0" || ["folio", "page", "mapping"].iter().any(|word| it.contains(word))
                 };
                 let is_other_call = |line: String| {
+                    let call = RawCall::parse(&line).filter(|call| !call.may_have_32_bits()).map(interpret);
+                    let is_copy = line.starts_with(&format!("{} ", libc::SYS_copy_file_range));
                     line.starts_with('-')
-                        || matches!(
-                            RawCall::parse(&line).filter(|call| !call.may_have_32_bits()).map(interpret),
-                            Some(SystemCall::Write(_) | SystemCall::Read { .. } | SystemCall::Splice)
-                        )
+                        || matches!(call, Some(SystemCall::Write(_) | SystemCall::Read { .. }))
+                        || (call == Some(SystemCall::Splice) && !is_copy)
                 };
                 !read(thread, "wchan").map_or(true, may_await_page)
                     || (read(thread, "syscall").is_ok_and(is_other_call) && !is_io_uring_worker(thread))

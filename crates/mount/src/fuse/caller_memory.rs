@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::io::Errno;
 use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -214,6 +215,26 @@ impl CallerMemory {
             false
         })?;
         Some(inodes)
+    }
+
+    /// Whether the thread has a mapping on this device that `is_wanted`, given its inode and whether it is shared. `ESRCH` means that it
+    /// showed no mapping at all.
+    pub fn maps_file(
+        &self,
+        device: super::DeviceNumber,
+        is_wanted: impl Fn(u64, bool) -> bool,
+    ) -> io::Result<bool> {
+        let device = device.as_in_proc();
+        let found = self.any_mapping(|line| {
+            let mut words = line.split(' ');
+            let is_shared = words.nth(1).is_some_and(|rights| rights.ends_with('s'));
+            words.nth(1) == Some(&device)
+                && words
+                    .next()
+                    .and_then(|it| it.parse().ok())
+                    .is_some_and(|inode| is_wanted(inode, is_shared))
+        });
+        found.ok_or_else(|| open_proc(self.thread, "maps").err().unwrap_or(Errno::SRCH.into()))
     }
 
     /// The buffers of a call.

@@ -15,6 +15,7 @@ mod mapped_nodes;
 mod mount_point;
 pub mod own_calls;
 pub mod own_mount;
+pub mod paused;
 mod probe;
 pub mod processes;
 pub mod queue;
@@ -35,7 +36,7 @@ pub use device::{
 };
 pub use inspections::{Inspections, open_proc};
 pub use kills::Kills;
-pub use mapped_nodes::{MappedNodes, drop_usable_pages};
+pub use mapped_nodes::{MappedNodes, drop_usable_pages, may_retry_drop};
 pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPES, MountPoint, Mounted, check_device};
 pub use probe::SharedMappings;
 pub use read_ahead::ReadAheadSetting;

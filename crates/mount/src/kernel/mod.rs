@@ -6,6 +6,7 @@
 pub(crate) mod access;
 pub(crate) mod approvals;
 pub(crate) mod baselines;
+pub(crate) mod discards;
 pub(crate) mod file;
 pub(crate) mod files;
 pub(crate) mod kept_pages;

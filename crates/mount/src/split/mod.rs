@@ -16,7 +16,6 @@
 
 pub mod answers;
 pub mod callers;
-pub mod finished_copies;
 mod glances;
 mod long_writes;
 pub mod plan;
@@ -35,7 +34,6 @@ use catena_types::PageSize;
 use parking_lot::Mutex;
 
 use self::answers::Answers;
-use self::finished_copies::FinishedCopies;
 use self::glances::Glances;
 use self::long_writes::LongWrites;
 use self::progress::ProgressTable;
@@ -57,7 +55,6 @@ pub struct SplitCalls {
     pub queue: Queue,
     pub unfinished: UnfinishedWrites,
     pub answers: Answers,
-    pub finished_copies: FinishedCopies,
     pub kills: Kills,
     /// The threads that were last seen to compute while their request was in flight.
     busy_threads: Mutex<HashSet<u32>>,
@@ -74,7 +71,6 @@ impl SplitCalls {
             queue: Queue::new(limits),
             unfinished: UnfinishedWrites::restore(records)?,
             answers: Answers::restore(records, |request| device.reclaim(request))?,
-            finished_copies: FinishedCopies::restore(records)?,
             kills: Kills::default(),
             busy_threads: Mutex::default(),
             glances: Glances::new(device.clone()),
@@ -119,7 +115,6 @@ impl SplitCalls {
     pub fn release(&self, handle: u64) {
         self.progress.release(handle);
         self.queue.release(handle);
-        self.finished_copies.release(handle);
         self.unfinished.forget(handle);
     }
 }

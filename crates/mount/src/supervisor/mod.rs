@@ -95,8 +95,10 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
         Supervisor::new(state.pid_file.map(path_of), settings, descriptors.table, descriptors.slots)?;
     let device = Arc::new(Device::inherit(descriptors.device, negotiated));
     supervisor.oom_score_adjustment = state.oom_score_adjustment;
-    supervisor.watchdog =
-        descriptors.mapped_nodes.map(|file| Watchdog::new(file, device.clone())).transpose()?;
+    supervisor.watchdog = descriptors
+        .mapped_nodes
+        .map(|file| Watchdog::new(file, device.clone(), state.device_number))
+        .transpose()?;
     supervisor.followed = Arc::new(FollowedNodes::open(descriptors.followed_nodes)?);
     supervisor.inflater =
         Some(Inflater::start(supervisor.followed.clone(), device.clone(), state.device_number)?);
@@ -374,7 +376,7 @@ impl Supervisor {
         match self.await_report(process, || Ok(()))? {
             Report::Serving {} => {
                 self.backoff.note_serving(Instant::now());
-                let watch = |file| Watchdog::new(file, mount.device.clone());
+                let watch = |file| Watchdog::new(file, mount.device.clone(), mount.device_number);
                 self.watchdog = process.mapped_nodes.take().map(watch).transpose()?;
                 Ok(())
             }

@@ -1,14 +1,16 @@
 //! The kernel's pages of a file: reads that fill them, and drops.
 
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use catena_client::{InodeId, in_parallel};
+use catena_client::{InodeId, StalledPages, in_parallel};
+use catena_wire::ThreadPool;
 use rustix::io::{Errno, Result};
 
 use super::Files;
-use crate::fuse::{drop_usable_pages, with_extensible_deadline};
+use crate::fuse::paused::{Pause, Users};
+use crate::fuse::{drop_usable_pages, own_mount, with_extensible_deadline};
 use crate::kernel::file::INFLATED_SIZE;
 use crate::kernel::page_reads::ReadWait;
 
@@ -16,6 +18,8 @@ use crate::kernel::page_reads::ReadWait;
 const MAX_STALL: Duration = Duration::from_secs(60);
 const MIN_SHARE_BYTES: u64 = 8 << 20;
 
+static PAUSED_DROPS: LazyLock<Arc<ThreadPool>> =
+    LazyLock::new(|| ThreadPool::new("paused-drops", usize::MAX));
 static THREADS: LazyLock<u64> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, |cores| cores.get().min(32) as u64));
 
@@ -91,17 +95,38 @@ impl Files {
         }
     }
 
-    /// For a drop that waits for the write-back of `held`. That must be answered soon if the others stall, since a truncate that
-    /// has sent no request yet may be waiting for it.
-    pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>) {
+    /// For a drop that waits for the write-back of `held`. Returns false if other pages may still be used, because the kernel has
+    /// stopped writing them back. A truncate or a sync that has sent no request yet does that, while it waits for `held`.
+    pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>, stalled: StalledPages) -> bool {
         let end = held.end.next_multiple_of(rustix::param::page_size() as u64);
-        for node in self.nodes_with_pages(inode) {
-            for side in [0..held.start, end..u64::MAX] {
-                self.drop_unless_stalled(node, side, Duration::from_secs(1));
+        self.nodes_with_pages(inode).into_iter().all(|node| {
+            let size = self.size_if_paged(node).unwrap_or(0).max(end);
+            let go_around =
+                |bytes: &Range<u64>| drop_usable_pages(&self.device, [(node, size)].into_iter(), bytes);
+            let drop_side = |side: &Range<u64>| match stalled {
+                StalledPages::Await => self.drop_unless_stalled(node, side.clone(), Duration::from_secs(1)),
+                StalledPages::GoAround => go_around(side),
+            };
+            let has_dropped =
+                [0..held.start, end..u64::MAX].iter().filter(|it| !it.is_empty()).all(drop_side);
+            if !has_dropped && stalled == StalledPages::Await {
+                return false;
             }
             // The held pages cannot be dropped, but a drop that waits for one keeps it from being loaded.
-            drop_usable_pages(&self.device, [(node, end)].into_iter(), &held);
-        }
+            (has_dropped && go_around(&held)) || self.pause_users_until_dropped(inode, node)
+        })
+    }
+
+    fn pause_users_until_dropped(&self, inode: InodeId, node: u64) -> bool {
+        let Ok(number) = own_mount::number() else { return false };
+        let reason = "another host has stored to a file whose older pages the kernel cannot drop yet";
+        let pause = Pause::begin(number, Users::Readers([inode.0].into()), reason);
+        let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
+        PAUSED_DROPS.run(move || {
+            page_reads.drop_other_pages(&device, node, &(0..u64::MAX));
+            drop(pause);
+        });
+        true
     }
 
     /// As [`Self::drop_pages`], for one node. It also waits for the pages that are being read.
