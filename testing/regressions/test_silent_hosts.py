@@ -76,27 +76,7 @@ def test_a_dead_hosts_deleted_file_makes_room_for_another_volume(lab: Lab) -> No
     expect(eventually(lambda: free_bytes(lab) > 100 * MIB, 60), "the file keeps its room")
 
 
-@known_issue("directory-rename-ignores-losses")
-def test_a_directorys_rename_reports_a_dead_hosts_stores(lab: Lab) -> None:
-    lab.up()
-    here, there = lab.paths("draft/shard")
-    here.parent.mkdir()
-    write_file(there, b"synced")
-    Mapping(opened(here), 6).store(0, b"stored")
-    lab.kill("mount-0")
-    found, renamed = read_file(there), attempt(os.rename, there.parent, lab.path(1, "final"))
-    expect(is_eio(renamed), f"the directory is published with {found!r}")
-
-
-@pytest.mark.parametrize(
-    "then",
-    [
-        "nothing",
-        "close",
-        "remount",
-        pytest.param("failover", marks=known_issue("directory-rename-ignores-losses")),
-    ],
-)
+@pytest.mark.parametrize("then", ["nothing", "close", "remount", "failover"])
 def test_a_directorys_rename_reports_another_hosts_dropped_stores(lab: Lab, then: str) -> None:
     lab.up()
     here, there = lab.paths("draft/shard")
@@ -119,6 +99,27 @@ def test_a_directorys_rename_reports_another_hosts_dropped_stores(lab: Lab, then
     expect(attempt(os.rename, there.parent, lab.path(1, "final")) is None, "a repeat fails")
     wait_until(lambda: attempt(os.fsync, opened(lab.path(0, "final/shard"))) is None, "a sync clears it")
     expect(attempt(os.rename, lab.path(1, "final"), there.parent) is None, "the loss is reported again")
+
+
+@pytest.mark.parametrize("call", ["fsync", "rename"])
+@pytest.mark.parametrize("then", ["nothing", "the host dies"])
+def test_another_hosts_sync_or_rename_reports_dropped_stores(lab: Lab, call: str, then: str) -> None:
+    lab.up()
+    here, there = lab.paths("shard")
+    write_file(there, b"synced")
+    Mapping(file := opened(here), 6).store(0, b"stored")
+    with partition(lab):
+        write_file(there, b"theirs", 0)
+    wait_until(lambda: "unsynced writes are lost" in lab.log("mount-0"), "the stores are dropped")
+    attempt(os.close, os.dup(file))  # A close returns once meta knows of the loss, and does not clear it.
+    attempt(os.close, os.dup(file))  # The kernel fails the first close by itself.
+    if then == "the host dies":
+        lab.kill("mount-0", "meta-0")
+        lab.do("start", "meta-0")
+    if call == "rename":
+        expect(is_eio(attempt(os.rename, there, lab.path(1, "final"))), "the file is published")
+    expect(eventually(lambda: is_eio(attempt(os.fsync, opened(there))), 20), "the sync succeeds")
+    expect(attempt(os.rename, there, lab.path(1, "final")) is None, "the sync has not cleared the loss")
 
 
 @known_issue("open-file-is-deleted-under-a-silent-host")

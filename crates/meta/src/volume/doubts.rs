@@ -100,7 +100,10 @@ impl Volume {
         );
         let incomplete =
             BTreeSet::from_iter(inodes.iter().flat_map(|&it| self.tree.incomplete_files_in_doubt(it)));
-        written.union(&incomplete).for_each(|&inode| self.report_loss_to_writers(inode));
+        for &inode in written.union(&incomplete) {
+            self.record_dropped(inode, Unsynced::Writes);
+            self.tell_holders_of_loss(inode);
+        }
         for inode in inodes.into_iter().chain(written) {
             let mut history = self.tree.write_histories.get(&inode).cloned().unwrap_or_default();
             if history.accepted >= noticed || self.tree.layouts_using(inode).next().is_none() {
@@ -113,15 +116,6 @@ impl Volume {
             self.set_needs_fence(inode, true);
         }
         self.close_doubts(|_, doubt| closes_doubts && doubt.noticed <= noticed);
-    }
-
-    /// A host that has a lease on the file syncs without asking meta, and learns of dropped writes from its next grant.
-    fn report_loss_to_writers(&mut self, inode: InodeId) {
-        self.record_dropped(inode, Unsynced::Writes);
-        let holders = self.leases.holders_of(inode, Right::Cached).chain(self.leases.owner(inode));
-        for client in Vec::from_iter(holders.filter(|&it| !self.tree.is_expired(it))) {
-            self.send_recall(inode, client, false, true);
-        }
     }
 
     pub(super) fn tick_doubts(&mut self) {

@@ -91,7 +91,6 @@ impl Volume {
         let states = self.tree.sync_states.iter().chain(&self.unstored_sync_states);
         let mut lost =
             BTreeSet::from_iter(states.filter(|(_, it)| it.dropped.is_some()).map(|(&file, _)| file));
-        lost.extend(&self.dropped_stores);
         let mut undecided = BTreeSet::new();
         for &(file, writer) in &self.tree.writers {
             if writer == waiter.client || !self.may_have_unsynced_writes(file, writer) {
@@ -105,15 +104,6 @@ impl Volume {
         (lost, undecided)
     }
 
-    pub(super) fn set_dropped_stores(&mut self, file: InodeId, are_unreported: bool) {
-        if are_unreported && self.tree.file(file).is_ok() {
-            self.dropped_stores.insert(file);
-        } else {
-            self.dropped_stores.remove(&file);
-            self.forget_reports_if_intact(file);
-        }
-    }
-
     pub(super) fn list_losses(&self, directory: InodeId) -> Reply {
         let reported = self.reported_losses.iter().filter(|((_, other), _)| *other == directory);
         Reply::Names(reported.take(MAX_LISTED).map(|(_, path)| path.clone()).collect())
@@ -123,7 +113,6 @@ impl Volume {
     pub(super) fn forget_reports_if_intact(&mut self, file: InodeId) {
         if !self.reported_losses.is_empty()
             && self.sync_state(file).dropped.is_none()
-            && !self.dropped_stores.contains(&file)
             && self.tree.writers_of(file).all(|writer| self.is_heard(writer))
         {
             self.reported_losses

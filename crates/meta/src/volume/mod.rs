@@ -73,7 +73,7 @@ mod write_history;
 mod writing;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_store::Batch;
@@ -233,8 +233,6 @@ pub struct Volume {
     /// The same.
     unstored_sync_states: SyncStates,
     reported_losses: losses_below::ReportedLosses,
-    /// The files to which a client has dropped stores that no sync has reported.
-    dropped_stores: BTreeSet<InodeId>,
     quota_ledger: QuotaLedger,
     room: room::RoomLedger,
     cleanup: Cleanup,
@@ -282,7 +280,6 @@ impl Volume {
             unstored_gap_ends: GapEnds::new(),
             unstored_sync_states: SyncStates::new(),
             reported_losses: BTreeMap::new(),
-            dropped_stores: BTreeSet::new(),
             quota_ledger: QuotaLedger::default(),
             room: Default::default(),
             barriers: Barriers::default(),

@@ -219,6 +219,23 @@ impl Volume {
         }
     }
 
+    /// For stores that a client has dropped. They never reached a chain, so the file's times stay as they are.
+    pub(super) fn record_dropped_stores(&mut self, inode: InodeId) {
+        if self.tree.file(inode).is_ok() && self.sync_state(inode).dropped.is_none() {
+            let serial = self.next_serial();
+            self.edit_sync_state(inode, |state| state.dropped = Some(serial));
+            self.tell_holders_of_loss(inode);
+        }
+    }
+
+    /// A host that has a lease on the file syncs without asking meta, and learns of dropped writes from its next grant.
+    pub(super) fn tell_holders_of_loss(&mut self, inode: InodeId) {
+        let holders = self.leases.holders_of(inode, Right::Cached).chain(self.leases.owner(inode));
+        for client in Vec::from_iter(holders.filter(|&it| !self.tree.is_expired(it))) {
+            self.send_recall(inode, client, false, true);
+        }
+    }
+
     /// For a sync that is about to report the writes that had been dropped by `serial`.
     pub(super) fn record_loss_reported(&mut self, inode: InodeId, serial: Serial) -> Attempt {
         let Some(dropped) = self.sync_state(inode).dropped.filter(|&dropped| dropped <= serial) else {
@@ -236,7 +253,7 @@ impl Volume {
         self.edit_sync_state(inode, |state| {
             *state = SyncState { unsynced: state.unsynced, ..SyncState::default() }
         });
-        self.set_dropped_stores(inode, false);
+        self.forget_reports_if_intact(inode);
     }
 
     /// Moves the states that are only in memory into the tree, if the format level now allows that.
