@@ -21,6 +21,7 @@ mod quota;
 mod remount;
 mod rollbacks;
 mod settings;
+mod silent_hosts;
 mod snapshot;
 mod status;
 mod terminal;
@@ -77,7 +78,7 @@ enum Command {
     Doctor(doctor::Options),
     /// Move every copy off a server or a drive, so that it can be removed
     Drain(drives::Drain),
-    /// Declare that a dead server or drive will never return, and rebuild its chains at once
+    /// Declare that a dead server, drive or client host will never return, and stop waiting for it
     Forget(forget::Options),
     /// Add a drive to a running storage server, or remove one
     #[command(subcommand)]

@@ -344,6 +344,8 @@ impl Handler<Meta> for Leadership {
                 | Request::Accept { .. }
                 | Request::AwaitedWitnesses { .. }
                 | Request::Layout(_)
+                | Request::SilentSessions
+                | Request::EndSilentSession(_)
         );
         let is_for_status_page = matches!(request, Request::Paths { .. });
         if is_for_admins && peer.role != catena_wire::Role::Admin

@@ -7,6 +7,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -78,8 +79,8 @@ impl State {
     }
 }
 
-/// A request with the scope and the ID of its sender's credentials, or `None` for a barrier.
-type Input = Option<(Scope, CredentialsId, Request)>;
+/// A request with its sender, or `None` for a barrier.
+type Input = Option<(Scope, CredentialsId, IpAddr, Request)>;
 
 /// Bounded by the calls that each connection may have in flight.
 #[derive(Default)]
@@ -225,7 +226,7 @@ impl Term {
     }
 
     pub async fn request(self: &Arc<Self>, sender: &Peer, request: Request) -> Response {
-        self.ask(Some((sender.scope, sender.id, request))).await
+        self.ask(Some((sender.scope, sender.id, sender.address.ip(), request))).await
     }
 
     /// Waits until every change so far is durable, and this server has proved that it still leads.
@@ -268,8 +269,11 @@ impl Term {
             for (input, sender) in inputs.into_iter().filter(|_| !self.has_ended()) {
                 let ticket = state.ticket_for(sender);
                 match input {
-                    Some((scope, id, request)) => {
-                        state.volume.request_within(&scope, id, ticket, request, now())
+                    Some((scope, id, address, request)) => {
+                        let joiner =
+                            if let Request::Join(join) = &request { Some(join.client) } else { None };
+                        state.volume.request_within(&scope, id, ticket, request, now());
+                        joiner.inspect(|&client| state.volume.record_address(&scope, client, address));
                     }
                     None => state.volume.barrier(ticket),
                 }

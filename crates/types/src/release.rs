@@ -76,6 +76,8 @@ pub enum Feature {
     LockedMappings,
     /// A chunk may leave a full chain within its epoch, since meta keeps the original if a backup may name it.
     MovedChunks,
+    /// Meta stores each session's address, so that a new leader can still name a silent host to the operator.
+    SessionAddresses,
 }
 
 impl Feature {
@@ -94,6 +96,7 @@ impl Feature {
             Self::StoreChecksums | Self::RestoreRecords | Self::ForgottenVolumes => FormatLevel(6),
             Self::LostListsRequired | Self::DatedFormerHolders | Self::StoredClaims => FormatLevel(6),
             Self::LockedMappings | Self::MovedChunks => FormatLevel(6),
+            Self::SessionAddresses => FormatLevel(7),
         }
     }
 }

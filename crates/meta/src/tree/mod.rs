@@ -23,6 +23,7 @@ mod views;
 mod write_history;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -90,6 +91,7 @@ pub struct Tree {
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
     pub locked_mappings: BTreeMap<InodeId, MappingState>,
     pub sessions: BTreeMap<ClientId, SessionState>,
+    pub addresses: BTreeMap<ClientId, IpAddr>,
     /// In seconds, for the live sessions that have been silent for some time.
     pub silences: BTreeMap<ClientId, u32>,
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
@@ -171,12 +173,14 @@ impl Tree {
             Change::Session { client, state } => {
                 if state.is_none() {
                     self.forget_outcomes(client, u64::MAX);
+                    self.addresses.remove(&client);
                 }
                 if matches!(state, None | Some(SessionState::Expired { .. })) {
                     self.silences.remove(&client);
                 }
                 set(&mut self.sessions, client, state);
             }
+            Change::Address { client, address } => _ = self.addresses.insert(client, address),
             Change::Silence { client, seconds } => {
                 set(&mut self.silences, client, (seconds > 0).then_some(seconds))
             }

@@ -1,5 +1,6 @@
 //! What is stored. These types are the format of the log: add variants at the end, and change none.
 
+use std::net::IpAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -170,9 +171,8 @@ pub enum MappingState {
 pub enum SessionState {
     Active,
     /// Its lease has run out, so nobody waits for it. It still keeps these files, linked or not. The volume's root in this
-    /// list means that the session may have any other unlinked file open too, because it expired before it had told a
-    /// new leader which. The files after the volume's inode 0, which never exists, had links when the session was last
-    /// heard, so it may only have cached them.
+    /// list means that the session may have any other file open too, because it had too many to list, or expired before it
+    /// had told a new leader which. Release 0.3.0 also lists the volume's inode 0, which never exists.
     Expired {
         orphans: Vec<InodeId>,
     },
@@ -389,6 +389,8 @@ pub enum Change {
     Displaced { file: Displaced, after_backups: Option<u64> },
     /// Needs `Feature::RestoreRecords`.
     LostChunk { chunk: ChunkId, lost: Option<LostChunk> },
+    /// Where a session's client last joined from. It goes with the session. Needs `Feature::SessionAddresses`.
+    Address { client: ClientId, address: IpAddr },
 }
 
 /// The space that `fallocate` has set aside for a file.

@@ -158,6 +158,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&client, state) in &tree.sessions {
         changes.push(Change::Session { client, state: Some(state.clone()) });
     }
+    for (&client, &address) in &tree.addresses {
+        changes.push(Change::Address { client, address });
+    }
     for (&client, &seconds) in &tree.silences {
         changes.push(Change::Silence { client, seconds });
     }

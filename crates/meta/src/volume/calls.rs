@@ -123,12 +123,6 @@ impl Volume {
         self.contention.begin_attempt();
         self.waiters.last_blocked = None;
         let outcome = self.resume(&waiter);
-        if let Err(AttemptError::Fail(
-            Error::ByteQuota | Error::FileQuota | Error::VolumeFull | Error::NoSpace,
-        )) = outcome
-        {
-            self.free_files_kept_for_expired_sessions();
-        }
         match outcome.map_err(|error| self.wait_if_space_is_coming(error, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(AttemptError::Fail(error)) => self.answer(&waiter, Err(error)),

@@ -21,7 +21,7 @@
 //! | Subject | Modules | State |
 //! |---|---|---|
 //! | The life of a call | `calls`, `waiters`, `journal` | `Waiters`, `Journal` |
-//! | Clients | `sessions`, `takeovers`, `capacity`, `access` | `Sessions` |
+//! | Clients | `sessions`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
@@ -61,6 +61,7 @@ mod quota;
 mod range_leases;
 mod room;
 mod sessions;
+mod silent_hosts;
 mod slice_times;
 mod snapshots;
 mod stores;
@@ -350,6 +351,11 @@ impl Volume {
                 self.record_losses(rows);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
+            Request::SilentSessions => self.reply(ticket, Ok(self.list_silent_sessions())),
+            Request::EndSilentSession(client) => {
+                let response = self.end_silent_session(client);
+                self.reply_when_durable(ticket, response);
+            }
             // `Leadership` answers these before they reach the volume.
             Request::Backup { .. }
             | Request::CheckIn(_)
@@ -373,6 +379,7 @@ impl Volume {
             self.change(Change::FormatLevel(level));
             self.store_gaps();
             self.store_sync_states();
+            self.store_addresses();
             self.begin_recording_writes();
             // A lower level records no backups, so one may name the chunks of any file.
             if self.tree.backups.below == 0 && self.tree.inodes.len() > 1 {
@@ -460,11 +467,7 @@ impl Volume {
             preserved_versions: (snapshots.versions.len() + snapshots.entries.len()) as u64,
             waiting_calls: self.waiters.count(),
             write_leases: self.tree.writers.len() as u64,
-            expired_sessions: self
-                .sessions
-                .iter()
-                .filter(|&(&client, _)| self.tree.is_expired(client))
-                .count() as u64,
+            expired_sessions: self.expired_sessions().count() as u64,
         }
     }
 

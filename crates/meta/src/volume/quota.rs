@@ -151,6 +151,7 @@ impl Volume {
             is_restoring: self.tree.spared_below > 0,
             retained_bytes: totals.retained_bytes,
             max_chunk_bytes: self.max_chunk_bytes(),
+            expired_sessions: self.expired_sessions().count() as u64,
             has_lost_files: self.has_lost_files(),
             chains_in_doubt: self.tree.doubts.count(),
         }

@@ -13,6 +13,7 @@
 //! has expired, calls wait for those few seconds instead, and no session ends before then.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use catena_types::{ClientId, Feature, FormatLevel, InodeId, Moment};
@@ -54,7 +55,7 @@ const MIN_STORED_SILENCE: Duration = Duration::from_secs(2);
 /// The most holds in a volume. A new leader must hear of every hold before it allows most changes, so this
 /// bounds the time that a failover takes.
 pub const MAX_HOLDS: usize = 300_000;
-/// The most linked files that are stored for an expired session.
+/// About the most linked files that are stored for an expired session. If it has more, a later leader keeps every file for it.
 const MAX_STORED_HOLDS: usize = 4096;
 const LIMITS_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -86,8 +87,8 @@ pub struct Session {
     /// Notices that the client has not acknowledged, each with the group that must be durable before it is
     /// sent.
     pub(super) notices: VecDeque<(Gate, Notice)>,
-    /// The latest serial when the client was last reminded of unlinked files that it knew of already.
-    pub(super) reminded: Serial,
+    /// Where the client last joined from.
+    pub(super) address: Option<IpAddr>,
     pub held: BTreeSet<InodeId>,
     /// The calls in progress, by sequence number.
     pub tickets: BTreeMap<u64, Ticket>,
@@ -237,6 +238,7 @@ impl Volume {
                     last_heard: self.now.moment,
                     expired_at: self.now.moment,
                     inherited_silence,
+                    address: self.tree.addresses.get(&client).copied(),
                     ..Session::default()
                 },
             );
@@ -248,12 +250,6 @@ impl Volume {
                 SessionState::Expired { mut orphans } => {
                     if orphans.contains(&self.settings.volume.root()) {
                         self.sessions.with_unknown_holds.insert(client);
-                    }
-                    let mark = self.mark_of_possible_opens();
-                    for &inode in orphans.iter().skip_while(|&&inode| inode != mark) {
-                        if self.tree.orphans.contains(&inode) {
-                            self.cleanup.kept_for_expired.insert(inode);
-                        }
                     }
                     orphans
                         .retain(|&inode| self.tree.orphans.contains(&inode) || self.tree.file(inode).is_ok());
@@ -630,7 +626,6 @@ impl Volume {
 
     fn expire(&mut self, client: ClientId) {
         tracing::warn!(%client, "a client's session has expired; other clients may now take its leases and locks");
-        self.keep_unheard_orphans(client);
         let (floor, now) = (self.next_serial(), self.now.moment);
         let session = self.session(client);
         (session.floor, session.expired_at) = (floor, now);
@@ -638,16 +633,10 @@ impl Volume {
         session.notices.clear();
         session.lock_queries.clear();
         let held = session.held.clone();
-        let (kept, mut orphans): (Vec<_>, Vec<_>) = (held.intersection(&self.tree.orphans).copied())
-            .partition(|inode| self.cleanup.kept_for_expired.contains(inode));
-        orphans.push(self.mark_of_possible_opens());
-        orphans.extend(kept);
-        orphans.extend(self.files_that_may_be_open(client, &held));
         if self.sessions.is_unreclaimed(client) {
             self.sessions.with_unknown_holds.insert(client);
         }
-        orphans
-            .extend(self.sessions.with_unknown_holds.contains(&client).then(|| self.settings.volume.root()));
+        let orphans = self.holds_to_store(client, &held);
         self.set_session_state(client, SessionState::Expired { orphans });
         for inode in held {
             if self.has_range_lease(inode, client) {
@@ -664,18 +653,16 @@ impl Volume {
         self.note_whether_all_have_expired();
     }
 
-    /// See [`SessionState::Expired`].
-    fn mark_of_possible_opens(&self) -> InodeId {
-        self.settings.volume.inode(0)
-    }
-
-    /// The linked files that a later leader must keep for an expired session. Those that it has a lease on come first, then the newest.
-    fn files_that_may_be_open(&self, client: ClientId, held: &BTreeSet<InodeId>) -> Vec<InodeId> {
+    /// The files that a later leader must keep for an expired session. See [`SessionState::Expired`].
+    fn holds_to_store(&self, client: ClientId, held: &BTreeSet<InodeId>) -> Vec<InodeId> {
+        let mut stored = Vec::from_iter(held.intersection(&self.tree.orphans).copied());
         let is_linked = |&inode: &InodeId| self.tree.file(inode).is_ok_and(|file| file.record.links > 0);
-        let mut files = Vec::from_iter(held.iter().rev().copied().filter(is_linked));
-        files.sort_by_cached_key(|&inode| self.hold_or_default(inode, client).mode == LeaseMode::None);
-        files.truncate(MAX_STORED_HOLDS);
-        files
+        let linked = Vec::from_iter(held.iter().copied().filter(is_linked).take(MAX_STORED_HOLDS + 1));
+        if linked.len() > MAX_STORED_HOLDS || self.sessions.with_unknown_holds.contains(&client) {
+            stored.push(self.settings.volume.root());
+        }
+        stored.extend(linked);
+        stored
     }
 
     fn stop_awaiting(&mut self, client: ClientId) {

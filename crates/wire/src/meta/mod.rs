@@ -214,6 +214,11 @@ pub enum Request {
     /// Adds or removes records of lost chunks, each named by its first chunk. Admins only. Answered by `Done`. Sent only
     /// from format level 6.
     RecordLosses(Vec<(ChunkId, Option<LostChunk>)>),
+    /// Lists the sessions that have expired. Admins only. Answered by `SilentSessions`. Since protocol version 11.
+    SilentSessions,
+    /// Ends an expired session, which frees what was kept for it. Admins only. Fails with [`Error::Invalid`] if the client
+    /// has returned, and with [`Error::Busy`] while its late writes may still land. Since protocol version 11.
+    EndSilentSession(ClientId),
 }
 
 /// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy
@@ -1134,6 +1139,8 @@ pub enum Reply {
         /// Other files may be in doubt, and so may this one once more of it is published.
         has_doubts: bool,
     },
+    /// Answers [`Request::SilentSessions`]. Those that keep the most come first.
+    SilentSessions(Vec<SilentSession>),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.
