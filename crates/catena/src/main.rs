@@ -227,7 +227,7 @@ fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
     let outcome = match command {
         Command::Mount(config) => catena_mount::run(config, &settings.text, notify::ready),
         Command::Remount(options) => remount::run(options),
-        Command::Snapshot(command) => snapshot::run(&command),
+        Command::Snapshot(command) => return snapshot::run(&command),
         Command::Status(options) => return status::run(&options),
         Command::Top(options) => top::run(&options),
         Command::Locate(options) => locate::run(&options),

@@ -57,8 +57,8 @@ pub use budget::{Budget, Credit};
 pub use catena_recovery::RecoveryTable;
 pub use catena_types::{InodeId, default_host_cache_mib};
 pub use catena_wire::meta::{
-    Kind, LockKind, Owners, Ownership, RenameMode, Requester, SNAPSHOTS_DIRECTORY, Schedule, ScheduleInfo,
-    Serial, SetIdRule, SnapshotInfo, VolumeId, XattrMode,
+    Kind, LockKind, Omission, Owners, Ownership, RenameMode, Requester, SNAPSHOTS_DIRECTORY, Schedule,
+    ScheduleInfo, Serial, SetIdRule, SnapshotInfo, VolumeId, XattrMode,
 };
 pub use client::{Client, ClientHealth, Config, Prepared, Usage};
 pub use data_cache::ReadKind;

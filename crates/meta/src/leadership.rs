@@ -35,6 +35,7 @@ const ELECTION_WAIT: Duration = Duration::from_millis(200);
 const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const SCHEDULE_FAILS: &str = "snapshot_schedule_fails";
+const SNAPSHOT_INCOMPLETE: &str = "snapshot_incomplete";
 const UNANNOUNCED: &str = "meta_refused";
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(300);
 /// A leader that cannot reach its witnesses stays out of the election for this long.
@@ -253,13 +254,15 @@ impl Leadership {
     /// Tells the volume how full its store is, and warns of a limit that is near or a schedule that fails.
     async fn watch_usage(&self, term: &Arc<Term>) {
         let mut warning_due = Instant::now();
-        let _clear = OnDrop(|| conditions::clear(SCHEDULE_FAILS));
+        let _clear = OnDrop(|| [SCHEDULE_FAILS, SNAPSHOT_INCOMPLETE].into_iter().for_each(conditions::clear));
         loop {
             if let Some(bytes) = self.role.store_bytes().await {
                 term.with_volume(|volume| volume.record_store_bytes(bytes));
             }
             let schedules = term.with_volume(|volume| volume.check_schedules());
             conditions::watch(SCHEDULE_FAILS, "scheduled snapshots are not being taken", schedules);
+            let snapshots = term.with_volume(|volume| volume.check_scheduled_snapshots());
+            conditions::watch(SNAPSHOT_INCOMPLETE, "a schedule's newest snapshot is incomplete", snapshots);
             if Instant::now() >= warning_due {
                 for warning in
                     term.with_volume(|volume| volume.usage()).warnings(self.settings.volume.0.into())

@@ -78,6 +78,8 @@ pub enum Feature {
     MovedChunks,
     /// Meta stores each session's address, so that a new leader can still name a silent host to the operator.
     SessionAddresses,
+    /// Meta stores which files are incomplete in each snapshot, so that a new leader can still name them.
+    SnapshotOmissions,
 }
 
 impl Feature {
@@ -96,7 +98,7 @@ impl Feature {
             Self::StoreChecksums | Self::RestoreRecords | Self::ForgottenVolumes => FormatLevel(6),
             Self::LostListsRequired | Self::DatedFormerHolders | Self::StoredClaims => FormatLevel(6),
             Self::LockedMappings | Self::MovedChunks => FormatLevel(6),
-            Self::SessionAddresses => FormatLevel(7),
+            Self::SessionAddresses | Self::SnapshotOmissions => FormatLevel(7),
         }
     }
 }

@@ -211,6 +211,11 @@ impl Tree {
             Change::Schedule { directory, interval_seconds, schedule } => {
                 set(&mut self.snapshots.schedules, (directory, interval_seconds), schedule);
             }
+            Change::Omissions { id, omissions } => {
+                set_counted(&mut self.snapshots.omissions, id, omissions, &mut self.totals, |_, it| {
+                    Totals::of_omissions(it)
+                });
+            }
             Change::Members { id, page, members } => self.set_members((id, page), members),
             Change::Version { inode, last, version } => {
                 let (versions, version) = (&mut self.snapshots.versions, version.map(|version| *version));

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Origins};
-use catena_wire::meta::{Kind, Lock, LostChunk, Name, Proposal, Quota, Serial, Timestamp, Unsynced};
+use catena_wire::meta::{
+    Kind, Lock, LostChunk, Name, Omission, Proposal, Quota, Serial, Timestamp, Unsynced,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{ChainDoubts, LastWrite, MemberPage, WriteHistory};
@@ -227,6 +229,14 @@ pub struct Snapshot {
     pub is_deleted: bool,
 }
 
+/// The files whose writes a snapshot does not all hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Omissions {
+    pub count: u64,
+    /// The first of them. Those that were left out come before the others.
+    pub files: Vec<Omission>,
+}
+
 /// A rule for scheduled snapshots, without the directory and the interval that are its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredSchedule {
@@ -391,6 +401,8 @@ pub enum Change {
     LostChunk { chunk: ChunkId, lost: Option<LostChunk> },
     /// Where a session's client last joined from. It goes with the session. Needs `Feature::SessionAddresses`.
     Address { client: ClientId, address: IpAddr },
+    /// What the snapshot with this ID lacks. Needs `Feature::SnapshotOmissions`.
+    Omissions { id: u64, omissions: Option<Omissions> },
 }
 
 /// The space that `fallocate` has set aside for a file.

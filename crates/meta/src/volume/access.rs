@@ -203,6 +203,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::Locate { .. }
         | Operation::List { .. }
         | Operation::ListSnapshots { .. }
+        | Operation::ListOmissions { .. }
         | Operation::ListViews { .. }
         | Operation::ListSchedules { .. }
         | Operation::CheckNames { .. }

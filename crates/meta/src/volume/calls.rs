@@ -345,7 +345,10 @@ impl Volume {
             Operation::CheckNames { inode, names } => return Ok(self.tree.check_names(*inode, names)?),
             Operation::GetXattr { inode, name } => return Ok(self.tree.get_xattr(*inode, name)?),
             Operation::ListXattrs { inode } => return Ok(self.tree.list_xattrs(*inode)?),
-            Operation::ListSnapshots { directory } => return Ok(self.tree.list_snapshots(*directory)?),
+            Operation::ListSnapshots { directory } => return Ok(self.list_snapshots(*directory)?),
+            Operation::ListOmissions { directory, name, requester } => {
+                return Ok(self.list_omissions(*directory, name, requester)?);
+            }
             Operation::ListSchedules { directory } => return Ok(self.list_schedules(*directory)?),
             Operation::TestLock { inode, lock } => return self.test_lock(waiter, *inode, *lock),
             &Operation::RequestQuota { inode, epoch, allocated_bytes, copied_bytes, room } => {

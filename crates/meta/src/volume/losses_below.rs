@@ -23,7 +23,7 @@ pub type ReportedLosses = BTreeMap<(InodeId, InodeId), Name>;
 
 impl Tree {
     /// Those of `wanted` that lie below a directory, each with a path. Files do not know their parents, so this walks the tree.
-    fn find_below(&self, top: InodeId, wanted: &BTreeSet<InodeId>) -> BTreeMap<InodeId, Name> {
+    pub(super) fn find_below(&self, top: InodeId, wanted: &BTreeSet<InodeId>) -> BTreeMap<InodeId, Name> {
         let (mut found, mut links) = (BTreeMap::new(), self.links_below(top));
         while found.len() < wanted.len()
             && let Some((directory, link)) = links.find(|(_, link)| wanted.contains(&link.inode))
@@ -88,9 +88,7 @@ impl Volume {
     /// The files with a loss to report, and those with unsynced writes on a host that may have died just before the call. Such a host
     /// is heard again, or counts as silent, within two seconds.
     fn files_at_risk(&self, waiter: &Waiter) -> (BTreeSet<InodeId>, BTreeSet<InodeId>) {
-        let states = self.tree.sync_states.iter().chain(&self.unstored_sync_states);
-        let mut lost =
-            BTreeSet::from_iter(states.filter(|(_, it)| it.dropped.is_some()).map(|(&file, _)| file));
+        let mut lost = BTreeSet::from_iter(self.files_with_dropped_writes());
         let mut undecided = BTreeSet::new();
         for &(file, writer) in &self.tree.writers {
             if writer == waiter.client || !self.may_have_unsynced_writes(file, writer) {

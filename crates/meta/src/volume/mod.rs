@@ -233,6 +233,8 @@ pub struct Volume {
     unstored_gap_ends: GapEnds,
     /// The same.
     unstored_sync_states: SyncStates,
+    /// The same.
+    unstored_omissions: snapshots::OmissionsById,
     reported_losses: losses_below::ReportedLosses,
     quota_ledger: QuotaLedger,
     room: room::RoomLedger,
@@ -280,6 +282,7 @@ impl Volume {
             jobs: Jobs::default(),
             unstored_gap_ends: GapEnds::new(),
             unstored_sync_states: SyncStates::new(),
+            unstored_omissions: BTreeMap::new(),
             reported_losses: BTreeMap::new(),
             quota_ledger: QuotaLedger::default(),
             room: Default::default(),
@@ -380,6 +383,7 @@ impl Volume {
             self.store_gaps();
             self.store_sync_states();
             self.store_addresses();
+            self.store_omissions();
             self.begin_recording_writes();
             // A lower level records no backups, so one may name the chunks of any file.
             if self.tree.backups.below == 0 && self.tree.inodes.len() > 1 {

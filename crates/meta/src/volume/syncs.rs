@@ -264,6 +264,11 @@ impl Volume {
         self.store_early_appends();
     }
 
+    pub(super) fn files_with_dropped_writes(&self) -> impl Iterator<Item = InodeId> {
+        let states = self.tree.sync_states.iter().chain(&self.unstored_sync_states);
+        states.filter(|(_, state)| state.dropped.is_some()).map(|(&file, _)| file)
+    }
+
     pub(super) fn sync_state(&self, inode: InodeId) -> SyncState {
         let state = self.tree.sync_states.get(&inode).or_else(|| self.unstored_sync_states.get(&inode));
         state.copied().unwrap_or_default()

@@ -884,6 +884,16 @@ pub enum Operation {
         /// If the published size is smaller, that is enough.
         size: u64,
     },
+    /// Names a snapshot's [incomplete files](SnapshotInfo::incomplete_files). Answered with [`Reply::Omissions`]. Since protocol
+    /// version 11.
+    ListOmissions {
+        /// The directory that the snapshot was taken of.
+        directory: InodeId,
+        /// The snapshot's name.
+        name: Name,
+        /// The user, who must own the directory or be root.
+        requester: Requester,
+    },
 }
 
 impl Operation {
@@ -1141,6 +1151,8 @@ pub enum Reply {
     },
     /// Answers [`Request::SilentSessions`]. Those that keep the most come first.
     SilentSessions(Vec<SilentSession>),
+    /// Answers [`Operation::ListOmissions`]. The files that were left out come first.
+    Omissions(Vec<Omission>),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.
