@@ -198,7 +198,7 @@ def test_accepting_a_file_does_not_hide_from_its_writer_that_writes_were_lost(la
 
     lose(lab, write)
     assert lab.becomes_healthy()
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     write_file(lab.path(0, "other"), NEW)
     calls: dict[str, Callable[[], object]] = {
         "close": lambda: os.close(files[0]),

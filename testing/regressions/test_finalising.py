@@ -69,7 +69,7 @@ def test_the_status_reports_a_file_that_a_restore_lost_before_finalising(lab: La
     lab.do("start", "meta-0")
     wait_until(lambda: lab.admin("restore finish", check=False).status == 0, "the restore is finished", 60)
     finalise(lab)
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     assert is_eio(attempt(read_file, lab.path(1, "file")))
     wait_until(lambda: "doubt" not in lab.admin("status", check=False).stdout, "no file is in doubt")
     is_reported = eventually(lambda: lab.admin("status", check=False).status == DATA_LOST, 20)

@@ -66,7 +66,10 @@ def test_a_schedule_records_a_silent_hosts_files_and_keeps_their_last_snapshot(l
 
     expect(eventually(has_gone_on, 60), f"the snapshots are {omissions(lab, tree)}")
     expect(read_file(tree / ".snapshots" / complete / "job/log") == b"synced", "the file is in no snapshot")
-    expect(eventually(lambda: "snapshot is incomplete" in lab.admin("status", check=False).stdout, 20), "no warning")
+    expect(
+        eventually(lambda: "snapshot is incomplete" in lab.admin("status", check=False).stdout, 20),
+        "no warning",
+    )
     expect("is incomplete" in lab.catena("snapshot", "schedule", tree).stdout, "the schedule does not warn")
     lab.admin("fsck")
     lab.do("heal", "mount-1")

@@ -309,7 +309,7 @@ class Operator:
         for record in self.jobs.records:
             record.in_snapshots.clear()
         if has_given_up_data:
-            self.run("accept", "--all")
+            self.run("accept", "--all", "--accept-zeros")
             self.jobs.replace_files([it for it in self.jobs.records if f"/{it.name}" in unreadable])
             self.await_all_copies()
         self.lab.admin("lost-writes", "--acknowledge", check=False)

@@ -106,7 +106,7 @@ def test_a_restore_puts_what_was_overwritten_in_doubt_and_keeps_what_was_only_ap
     for name in "replaced", "appended", "earlier":
         expect(attempt(read_file, lab.path(1, name)) == data, f"{name} is not as it was")
     expect("/overwritten" in lab.admin("fsck", check=False).stdout, "fsck does not list the file")
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     expect(attempt(read_file, there, CHUNK, 5) == b"later", "the accepted file cannot be read")
     lab.admin("fsck")
 

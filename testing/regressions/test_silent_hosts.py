@@ -63,7 +63,9 @@ def host_that_keeps(lab: Lab, kept_bytes: int) -> str:
 
 
 @pytest.mark.parametrize("restarts_meta", [False, True])
-def test_a_dead_hosts_deleted_file_makes_room_once_the_host_is_forgotten(lab: Lab, restarts_meta: bool) -> None:
+def test_a_dead_hosts_deleted_file_makes_room_once_the_host_is_forgotten(
+    lab: Lab, restarts_meta: bool
+) -> None:
     lab.up()
     lab.admin("quota", "--bytes", "24M")
     write_file(lab.path(0, "old"), bytes(16 * MIB))
@@ -111,7 +113,9 @@ def test_a_forgotten_host_that_returns_gets_errors_and_no_wrong_bytes(lab: Lab) 
 
 
 @pytest.mark.parametrize("unknown", ["meta restarts before the expiry", "the host has many files"])
-def test_an_open_file_is_kept_although_a_new_leader_has_no_list_of_the_hosts_files(lab: Lab, unknown: str) -> None:
+def test_an_open_file_is_kept_although_a_new_leader_has_no_list_of_the_hosts_files(
+    lab: Lab, unknown: str
+) -> None:
     lab.up()
     others = [f"other-{number}" for number in range(4200 if unknown == "the host has many files" else 0)]
     for name in ["first", *others, "last"]:

@@ -1,15 +1,20 @@
 //! `catena abandon`: declares chains lost when none of their holders will ever return.
 
 use std::collections::BTreeSet;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use catena_types::checksum;
 use catena_wire::manager::{Admin, Status, TargetState, UnavailableChain};
+use catena_wire::meta::{POLL_WAIT, Reply, Request};
 use serde_json::json;
 
-use crate::cluster::Address;
+use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster};
 use crate::status;
 use crate::terminal::{Output, plural};
+
+const LEADERS_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -78,9 +83,31 @@ pub fn run(options: &Options) -> Result<()> {
              --listed {code}"
         );
     }
+    let total = BTreeSet::from_iter(status.abandoned.iter().chain(&chains)).len() as u64;
     cluster.order(Admin::Abandon(chains))?;
+    await_leaders(&cluster, &status, total).with_context(|| {
+        format!("abandoned {count}, but syncs and renames of their files may succeed until every volume's leader has heard")
+    })?;
     let next = "'catena status --lost-files' lists the files to delete or restore.";
     report(true, &format!("{losses}\nAbandoned {count}. {next}"))
+}
+
+/// Returns once each volume's leader knows of so many abandoned chains, and has told its clients. A volume that has no leader
+/// serves no call, and its next leader begins with the present chain table.
+fn await_leaders(cluster: &Cluster, status: &Status, total: u64) -> Result<()> {
+    let deadline = Instant::now() + LEADERS_TIMEOUT;
+    for volume in BTreeSet::from_iter(status.metas.iter().filter(|it| it.term.is_some()).map(|it| it.volume))
+    {
+        let leader = cluster.meta(status, volume)?;
+        while let Reply::Usage(usage) = leader.call_blocking(&Request::Usage, ATTEMPT_TIMEOUT, deadline)??
+            && usage.abandoned_chains.is_some_and(|known| known < total)
+        {
+            ensure!(Instant::now() < deadline, "the leader of volume {volume} gets no chain table");
+            sleep(POLL_WAIT / 4);
+        }
+    }
+    sleep(2 * POLL_WAIT);
+    Ok(())
 }
 
 /// Stands for all that the operator gives up: the chains, and the copies of each that would be erased.

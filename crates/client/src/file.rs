@@ -185,7 +185,7 @@ impl Client {
         self.core.update_loss_at_meta(inode, state);
         outcome?;
         dropped?.map_or(Ok(()), |_| Err(meta::Error::DroppedWrites))?;
-        self.core.check_not_in_doubt(inode, state)
+        self.core.check_chunks(inode, state, !covers_others)
     }
 
     /// For each `close(2)`: as [`Client::sync_own_writes`] if the handle may write, except that an error is left for the next

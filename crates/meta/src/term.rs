@@ -107,6 +107,7 @@ impl Term {
         let durable_revision = log.revision().into();
         let mut volume = Volume::new(settings, leader.term(), tree, log, now());
         volume.set_supply(Supply::Awaited);
+        volume.learn_abandoned_chains(chunks.abandoned_chains());
         let working = leader.clone();
         volume.on_progress = OnProgress(Box::new(move || working.record_progress()));
         let state = Mutex::new(State { volume, waiting: HashMap::new(), tickets: 0 });
@@ -372,6 +373,7 @@ impl Term {
                     volume.postpone_expiry(Moment::now());
                 }
                 volume.raise_format_level(self.chunks.format_level());
+                volume.learn_abandoned_chains(self.chunks.abandoned_chains());
                 volume.tick(now());
             });
             sleep(TICK).await;

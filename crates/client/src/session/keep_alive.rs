@@ -172,6 +172,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         if floor.is_none() {
             self.session.floor.store(joined.join_serial.0, Ordering::Release);
         }
+        self.session.rollbacks.may_have_lost_files.store(joined.may_have_lost_files, Ordering::Relaxed);
         self.renew(joined.join_serial, sent);
         Ok(Step::Poll(joined.join_serial))
     }
@@ -212,9 +213,12 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
     fn poll(&mut self, joined: Serial) -> Result<Step, meta::Error> {
         let sent = Moment::now();
         let poll = Poll { client: self.client, join_serial: joined, received: self.received };
-        let Reply::Notices { notices, max_holds } = self.send(&Request::Poll(poll), POLL_TIMEOUT)? else {
+        let Reply::Notices { notices, max_holds, may_have_lost_files } =
+            self.send(&Request::Poll(poll), POLL_TIMEOUT)?
+        else {
             return Err(meta::Error::Invalid);
         };
+        self.session.rollbacks.may_have_lost_files.store(may_have_lost_files, Ordering::Relaxed);
         self.renew(joined, sent);
         self.session.max_holds.store(max_holds, Ordering::Relaxed);
         for notice in notices {

@@ -482,6 +482,7 @@ fn changes_nothing(operation: &Operation) -> bool {
             | AwaitFence { .. }
             | Sync { .. }
             | CheckDoubts { .. }
+            | ListOmissions { .. }
             | SetAppender { .. }
             | SetWriter { .. }
             | Open { .. }

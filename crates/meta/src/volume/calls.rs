@@ -375,8 +375,8 @@ impl Volume {
                 let loss = self.sync(waiter, *inode)?.loss_to_report(*known_loss);
                 return Ok(loss.map_or(Reply::Done, Reply::DroppedWrites));
             }
-            Operation::CheckDoubts { inode, rollbacks } => {
-                return self.check_doubts(waiter, *inode, rollbacks);
+            Operation::CheckDoubts { inode, rollbacks, is_for_own_writes } => {
+                return self.check_doubts(waiter, *inode, rollbacks, *is_for_own_writes);
             }
             Operation::ClearDroppedWrites { inode, serial } => {
                 self.record_loss_reported(*inode, *serial)?;

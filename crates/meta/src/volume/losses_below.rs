@@ -1,6 +1,6 @@
 //! A directory's rename reports the writes that have been lost below it, since programs publish a checkpoint in that way.
 //!
-//! It fails once for each file that has dropped writes, a chunk in doubt, or a silent writer with unsynced ones. A repeat succeeds, so that a job that has
+//! It fails once for each file that has dropped writes, a chunk that is missing or in doubt, or a silent writer with unsynced ones. A repeat succeeds, so that a job that has
 //! been restarted can set its old directory aside. The files keep their own errors, and no lease is taken.
 //!
 //! The reports are not stored, so a new leader makes them again.
@@ -63,10 +63,10 @@ impl Volume {
         }
         let (mut lost, mut wanted) = self.files_at_risk(waiter);
         lost.extend(failed);
-        if self.tree.doubts.count() > 0 {
+        if self.tree.doubts.count() > 0 || self.may_have_lost_files() {
             let links = moved.iter().flat_map(|&directory| self.tree.links_below(directory));
             let files = Vec::from_iter(links.map(|(_, link)| link.inode));
-            lost.extend(self.files_in_doubt(waiter, &files)?);
+            lost.extend(self.bad_files(waiter, &files, true)?);
         }
         wanted.extend(&lost);
         let mut found = ReportedLosses::new();

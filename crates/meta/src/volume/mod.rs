@@ -29,7 +29,7 @@
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
-//! | Chunks that are lost, or may hold old bytes | `write_history`, `doubts`, `lost_files` | `DoubtState` |
+//! | Chunks that are lost, or may hold old bytes | `write_history`, `doubts`, `lost_files` | `DoubtState`, `Abandoned` |
 
 mod access;
 mod appends;
@@ -244,8 +244,7 @@ pub struct Volume {
     deletion: Option<Deletion>,
     scheduler: Scheduler,
     doubt_state: doubts::DoubtState,
-    /// The last search found a file with data on an abandoned chain.
-    has_abandoned_files: bool,
+    abandoned: lost_files::Abandoned,
     /// The large layout that was granted last, as it was sent, unless any layout has changed since.
     last_layout_sent: RefCell<Option<(InodeId, Layout)>>,
     pub on_progress: OnProgress,
@@ -291,7 +290,7 @@ impl Volume {
             deletion: None,
             scheduler: Scheduler::default(),
             doubt_state: Default::default(),
-            has_abandoned_files: false,
+            abandoned: Default::default(),
             last_layout_sent: RefCell::default(),
             on_progress: OnProgress(Box::new(|| ())),
         };

@@ -152,6 +152,7 @@ impl Volume {
             retained_bytes: totals.retained_bytes,
             max_chunk_bytes: self.max_chunk_bytes(),
             expired_sessions: self.expired_sessions().count() as u64,
+            abandoned_chains: Some(self.abandoned.chains.len() as u64),
             has_lost_files: self.has_lost_files(),
             chains_in_doubt: self.tree.doubts.count(),
         }

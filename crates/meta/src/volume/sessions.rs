@@ -131,7 +131,7 @@ impl Session {
     fn take_poll(
         &mut self,
         durable_at_tick: Gate,
-        max_holds: u32,
+        (max_holds, may_have_lost_files): (u32, bool),
         now: Moment,
     ) -> Option<(Ticket, Gate, Reply)> {
         let due = self.notices.iter().take_while(|(gate, _)| *gate <= durable_at_tick).take(MAX_PAGE_ITEMS);
@@ -140,7 +140,11 @@ impl Session {
         Some((
             ticket,
             self.renewable_at,
-            Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), max_holds },
+            Reply::Notices {
+                notices: due.map(|(_, notice)| *notice).collect(),
+                max_holds,
+                may_have_lost_files,
+            },
         ))
     }
 }
@@ -158,6 +162,8 @@ pub struct Sessions {
     pub(super) replaced: ReplacedClients,
     /// The limit on holds that every session is told.
     max_holds: u32,
+    /// What every session is told of [lost files](Volume::may_have_lost_files), as of the last tick.
+    tells_of_lost_files: bool,
     /// When `max_holds` was last computed, and surplus sessions were ended.
     limits_updated: Moment,
     /// No session expires before this.
@@ -180,6 +186,7 @@ impl Sessions {
             with_unknown_holds: BTreeSet::new(),
             replaced,
             max_holds: u32::MAX,
+            tells_of_lost_files: true,
             limits_updated: now,
             no_expiry_before: now,
             hears_nobody: false,
@@ -198,6 +205,11 @@ impl Sessions {
 
     pub fn iter(&self) -> impl Iterator<Item = (&ClientId, &Session)> {
         self.table.iter()
+    }
+
+    /// What the answer to each poll says besides its notices.
+    fn terms(&self) -> (u32, bool) {
+        (self.max_holds, self.tells_of_lost_files)
     }
 
     pub fn count(&self) -> usize {
@@ -370,7 +382,14 @@ impl Volume {
         }
         let is_unknown = self.session(client).has_unclaimed_predecessor && !expired;
         overtaken.retain(|&inode| !is_unknown && !self.may_have_stores(inode, client));
-        Ok(Joined { join_serial, expired, lost, unlocked, overtaken })
+        Ok(Joined {
+            join_serial,
+            expired,
+            lost,
+            unlocked,
+            overtaken,
+            may_have_lost_files: self.may_have_lost_files(),
+        })
     }
 
     /// Checks that a poll or a call comes from a session that has joined, and has received the answer to its
@@ -471,7 +490,8 @@ impl Volume {
         if now >= self.sessions.no_expiry_before {
             self.successors_with_overdue_claims().into_iter().for_each(|client| self.expire(client));
         }
-        let gap = now - self.ticked;
+        self.sessions.tells_of_lost_files = self.may_have_lost_files();
+        let (gap, terms) = (now - self.ticked, self.sessions.terms());
         let (mut polls, mut silent) = (Vec::new(), Vec::new());
         for (&client, session) in &mut self.sessions.table {
             if gap > MAX_COUNTED_GAP {
@@ -481,7 +501,7 @@ impl Volume {
                 let is_owed = |hold: &Hold| if names { hold.names.recalled } else { hold.mode_recalled };
                 now - *since < GUEST_TIMEOUT || self.leases.get(inode, client).is_some_and(is_owed)
             });
-            polls.extend(session.take_poll(self.durable_at_tick, self.sessions.max_holds, now));
+            polls.extend(session.take_poll(self.durable_at_tick, terms, now));
             let silence = now - session.last_heard + session.inherited_silence;
             if silence >= MIN_STORED_SILENCE {
                 silent.push((client, silence));
@@ -672,9 +692,8 @@ impl Volume {
     }
 
     fn flush_poll(&mut self, client: ClientId) {
-        let (durable_at_tick, max_holds, now) =
-            (self.durable_at_tick, self.sessions.max_holds, self.now.moment);
-        if let Some((ticket, gate, reply)) = self.session(client).take_poll(durable_at_tick, max_holds, now) {
+        let (durable_at_tick, terms, now) = (self.durable_at_tick, self.sessions.terms(), self.now.moment);
+        if let Some((ticket, gate, reply)) = self.session(client).take_poll(durable_at_tick, terms, now) {
             self.journal.send(gate, Output::Reply(ticket, Ok(reply)));
         }
     }

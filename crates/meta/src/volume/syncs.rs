@@ -54,7 +54,7 @@ impl Volume {
     pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
         match self.sync(waiter, inode)?.dropped {
             Some(_) => Err(Error::DroppedWrites.into()),
-            None => self.check_not_in_doubt(waiter, inode),
+            None => self.check_intact(waiter, inode),
         }
     }
 

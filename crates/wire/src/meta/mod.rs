@@ -303,6 +303,9 @@ pub struct Joined {
     /// stores must be dropped. On the other files, writers wait until the client has answered a recall.
     #[serde(default)]
     pub overtaken: Vec<InodeId>,
+    /// As in [`Reply::Notices`].
+    #[serde(default)]
+    pub may_have_lost_files: bool,
 }
 
 /// Renews the session, and waits for notices.
@@ -869,13 +872,16 @@ pub enum Operation {
         /// The directory whose rename has failed.
         directory: InodeId,
     },
-    /// Fails with [`Error::Damaged`] if a published chunk of the file is in doubt. Otherwise it is answered with
+    /// Fails with [`Error::Damaged`] if a published chunk of the file is missing or in doubt. Otherwise it is answered with
     /// [`Reply::NotInDoubt`]. Since protocol version 10.
     CheckDoubts {
         /// The file that has been synced.
         inode: InodeId,
         /// The versions of chains that have been rolled back, unless the volume is known to have heard of that.
         rollbacks: Vec<(ChainId, catena_types::ChainVersion)>,
+        /// The caller vouches only for its own writes, as a `close` does, so chunks that are known to be lost do not count.
+        #[serde(default)]
+        is_for_own_writes: bool,
     },
     /// Waits until the other clients that follow the file have a size that the caller is about to show. Since protocol version 10.
     AwaitFollowers {
@@ -1037,6 +1043,9 @@ pub enum Reply {
         /// The client should forget idle inodes beyond this many, because it must claim every hold again from a new
         /// leader.
         max_holds: u32,
+        /// The volume may have a file that lacks bytes, so each sync must send [`Operation::CheckDoubts`].
+        #[serde(default)]
+        may_have_lost_files: bool,
     },
     /// An inode's attributes, and the leases granted on it.
     InodeInfo(Box<InodeInfo>),

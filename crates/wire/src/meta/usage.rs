@@ -90,6 +90,8 @@ pub struct Usage {
     /// The part of `sessions` whose clients have been silent past their leases.
     #[serde(default)]
     pub expired_sessions: u64,
+    /// How many chains the leader knows to be abandoned. Since protocol version 11.
+    pub abandoned_chains: Option<u64>,
 }
 
 /// A session whose client has been silent past its lease, and the deleted files that are kept in case it has them open.
