@@ -71,6 +71,9 @@ def test_a_schedule_records_a_silent_hosts_files_and_keeps_their_last_snapshot(l
         "no warning",
     )
     expect("is incomplete" in lab.catena("snapshot", "schedule", tree).stdout, "the schedule does not warn")
+    newest = tree / ".snapshots" / list(omissions(lab, tree))[-1]
+    found = attempt(lambda: (os.listdir(newest / "job"), read_file(newest / "intact")))
+    expect(found == ([], b"synced") or not newest.exists(), f"the newest snapshot has {found}")
     lab.admin("fsck")
     lab.do("heal", "mount-1")
     expect(attempt(os.fsync, writer, seconds=60) is None, "the schedule has cost the host its writes")

@@ -204,7 +204,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     accepted.into_iter().flatten().for_each(|change| tree.apply(change));
     end_write_epochs(tree, era);
     record_unsynced_as_dropped(tree, era);
-    (tree.sessions, tree.outcomes, tree.locks, tree.proposals) = Default::default();
+    (tree.sessions, tree.addresses, tree.outcomes, tree.locks, tree.proposals) = Default::default();
     (tree.write_epochs, tree.overwritable, tree.writers, tree.reservations, tree.appending) =
         Default::default();
     tree.range_leases.clear();
