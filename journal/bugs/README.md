@@ -9,18 +9,14 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
-| [After `catena abandon` or a restore, a file with missing chunks can be renamed with no error](file-with-missing-chunks-can-be-published.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
 | [`splice` ended early after another host's truncate had returned](splice-ended-early-after-a-truncate.md) | wrong answer |
-| [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
-| [The rename of an accepted file gives `EIO` although its missing bytes have returned](accepted-file-is-refused-after-its-bytes-return.md) | broken promise |
-| [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
@@ -39,9 +35,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
-| [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
-| [A file that a cut-off host had open was deleted under it](open-file-is-deleted-under-a-silent-host.md) | lost data |
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
 | [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
@@ -51,7 +44,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long append that fails can leave its first bytes in the log](failed-long-append-leaves-its-first-bytes.md) | wrong answer |
 | [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
 | [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
-| [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [After a crash or an upgrade, the mount can write to a reader's memory outside its buffers](mount-writes-to-a-readers-memory.md) | wrong answer |
 | [An `RWF_NOAPPEND` write is appended](noappend-write-is-appended.md) | wrong answer |
@@ -99,6 +91,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
+| [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [An append on a cut-off host took the inflated size for its position](append-took-the-inflated-size.md) | wrong answer |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
@@ -206,6 +200,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One truncate emptied two files](one-truncate-emptied-two-files.md) | lost data |
 | [The only good copies of a block were discarded when their servers returned](only-good-copies-of-a-block-were-discarded.md) | lost data |
 | [A descriptor's `fsync` succeeded over writes that were dropped while it was open](open-descriptor-missed-a-loss.md) | lost data |
+| [A file that a cut-off host had open was deleted under it](open-file-is-deleted-under-a-silent-host.md) | lost data |
 | [An open, unlinked file was deleted if its host was silent across a failover](open-unlinked-file-deleted-across-a-failover.md) | lost data |
 | [An outage of meta cost a volume's only host its unsynced writes](outage-of-meta-cost-the-only-host-its-writes.md) | lost data |
 | [Other hosts were not told of dropped writes if a grant overtook the owner's release](overtaken-release-hid-dropped-writes.md) | lost data |
@@ -248,6 +243,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
 | [An append during a mount's upgrade replaced another host's record](size-raised-after-the-handover.md) | lost data |
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
+| [A snapshot omitted dropped writes without saying so](snapshot-omits-dropped-writes.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
 | [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [A meta standby that outlived a power cut served an old copy of etcd](standby-served-an-old-copy-of-etcd.md) | lost data |
@@ -294,6 +290,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drive that was restored twice passed as proven, and served old data](drive-restored-twice-passed-as-proven.md) | wrong answer |
 | [A drive that has lost writes, but kept its side files, vouches for those writes](drive-vouches-for-writes-that-it-lost.md) | wrong answer |
 | [A failed write past the end of a file can appear after a `stat` has missed it](failed-extension-appears-after-a-stat.md) | wrong answer |
+| [After `catena abandon` or a restore, a file with missing chunks can be renamed with no error](file-with-missing-chunks-can-be-published.md) | wrong answer |
 | [A create on a host that was frozen past its lease took effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
 | [fsck found no damage in a file whose lost bytes gave an error](fsck-missed-the-lost-end-of-a-chunk.md) | wrong answer |
 | [`walk`, `find` and `du` found nothing in an outage](fsspec-found-nothing-in-an-outage.md) | wrong answer |
@@ -322,6 +319,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long asynchronous append was stored out of order](long-append-was-stored-out-of-order.md) | wrong answer |
 | [Calls that the kernel split tore chunks and interleaved appends](long-calls-are-split.md) | wrong answer |
 | [A read of over 16 MiB ended inside a record](long-python-read-ended-inside-a-record.md) | wrong answer |
+| [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [`lseek` to the end could give the inflated size](lseek-gave-the-inflated-size.md) | wrong answer |
 | [`tar --sparse` archived zeros for a file that was filled through a mapping](mapped-file-showed-no-blocks.md) | wrong answer |
 | [A mapping can show bytes that its own host's `read` has already seen changed, while that change is stalled](mapping-lags-behind-a-punch-in-progress.md) | wrong answer |
@@ -408,6 +406,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A client that may only read could hold up a growing write for ever](guest-held-up-a-growing-write.md) | security |
 | [A client with no right to a volume pins its deleted files, and learns which inodes exist](guest-pins-deleted-files.md) | security |
 | [One guest takes all of a volume's sessions for guests, and holds without limit](guest-takes-all-sessions.md) | security |
+| [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [A user's mappings could fill the mount's memory](inspection-filled-the-mounts-memory.md) | security |
 | [One volume's writer could fill every drive](limited-clients-and-containers-are-trusted-too-far.md) | security |
 | [One volume's writer could fill the drives' indexes, whatever its quota](limited-writer-filled-the-indexes.md) | security |
@@ -558,6 +557,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A supervisor that was killed while it restarted a serving process ended the mount](supervisor-killed-in-a-restart-ended-the-mount.md) | crash |
 | [A table that is lost just after `catena abandon` is restored with the chains awaited again](abandon-returns-before-the-drives-know.md) | broken promise |
 | [`catena accept --path` says that nothing below a graft is in doubt](accept-misreads-a-path-below-a-graft.md) | broken promise |
+| [The rename of an accepted file gives `EIO` although its missing bytes have returned](accepted-file-is-refused-after-its-bytes-return.md) | broken promise |
 | [An asynchronous overwrite gives `EINTR` after a remount](asynchronous-overwrite-is-refused-after-a-remount.md) | broken promise |
 | [A backup replaces the symbolic link or FIFO that it is sent to](backup-replaces-a-link.md) | broken promise |
 | [A bad sector ended a drive's log, and the server said nothing](bad-sector-ended-the-log-in-silence.md) | broken promise |
@@ -578,6 +578,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drive with a damaged index could be reported as failed](damaged-index-was-reported-as-failed.md) | other |
 | [A dead appender made a log's writers wait for the drives for an hour](dead-appender-slowed-a-log-for-an-hour.md) | broken promise |
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |
+| [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A shared log gave `EBUSY` after one of its writers had died](dead-hosts-log-gives-ebusy.md) | broken promise |
 | [A dead host's slices keep their room](dead-hosts-slices-keep-their-room.md) | broken promise |
 | [A direct append through io_uring was refused if its process also used `io_submit`](direct-ring-append-was-refused.md) | broken promise |

@@ -46,7 +46,7 @@ def test_synced_appends_that_an_older_copy_lacks_give_an_error(lab: Lab) -> None
     expect_error(there, len(OLD))
     expect(listed(lab, "missing") == {"/log"}, "fsck does not say that bytes are missing")
 
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     expect(attempt(read_file, there, 0, len(OLD)) == OLD, "the accepted bytes cannot be read")
     expect(is_io_error(attempt(write_file, here, b"C", len(OLD + LOST))), "an append follows the lost bytes")
     expect_error(there, len(OLD), len(LOST))

@@ -58,7 +58,10 @@ def test_the_bytes_that_a_truncation_left_are_restored_and_the_rest_give_an_erro
     expect(found == data[:left], f"the bytes that survived read {summary(found)}")
     expect(isinstance(attempt(write_file, here, b"x", left), OSError), "a write to lost bytes succeeds")
     lab.catena("snapshot", "create", here.parent, "damaged")
-    write_file(here, b"appended", len(data))
+    with here.open("ab", buffering=0) as log:
+        log.write(b"appended")
+        expect(isinstance(attempt(os.fsync, log), OSError), "a sync vouches for the damaged file")
+    expect(attempt(read_file, there, len(data)) == b"appended", "the append is lost")
     in_snapshot = there.parent / ".snapshots" / "damaged" / "file"
     for path in [there, in_snapshot]:
         expect(read_file(path, 0, left) == data[:left], "the bytes that survived have changed")
