@@ -377,9 +377,7 @@ impl Core {
     ) -> Result<()> {
         inode.await_write_backs(state)?;
         // A mapping may outlive a flush, and would lose its pages with the ownership.
-        let is_done = |owner: &Owner| {
-            owner.has_changes() && !state.pages.may_exist && !state.long_appends.is_in_progress()
-        };
+        let is_done = |owner: &Owner| owner.has_changes() && !state.pages.may_exist;
         let steps_down =
             state.owner.as_ref().is_some_and(|owner| closing == Closing::Release || is_done(owner));
         if !steps_down || state.writable_opens != 1 {

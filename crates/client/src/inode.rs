@@ -165,7 +165,6 @@ pub(crate) struct State {
     pub appenders: Appenders,
     pub writer_reports: WriterReports,
     pub locks: HeldLocks,
-    pub long_appends: crate::write::LongAppends,
     pub long_writes: crate::write::LongWrites,
     pub errors: FileErrors,
     /// When the mode was granted, meta knew of dropped writes that no sync had reported.
@@ -259,7 +258,6 @@ impl State {
             appenders: Appenders::default(),
             writer_reports: WriterReports::default(),
             locks: HeldLocks::default(),
-            long_appends: Default::default(),
             long_writes: Default::default(),
             errors: FileErrors::default(),
             has_dropped_writes_at_meta: false,

@@ -15,7 +15,6 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::session::{JoinResult, LeaseHolder, Session};
-use crate::write::await_last_part;
 use crate::{Error, Result, interrupt};
 
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
@@ -233,12 +232,9 @@ impl Core {
             inode.changed.wait_while_until(&mut state, is_becoming_owner, Instant::now() + MAX_RESUME_WAIT);
             let is_resuming = |state: &mut State| state.resuming_writers > 0;
             inode.changed.wait_while_until(&mut state, is_resuming, Instant::now() + MAX_RESUME_WAIT);
-            state.long_appends.recalls += 1;
-            await_last_part(inode, &mut state);
             recall.mode = !(recall.may_stay_cached && self.share_pages(inode, &mut state));
             let outcome =
                 if recall.mode { self.give_up_mode_after_keepers(inode, &mut state) } else { Ok(()) };
-            state.long_appends.recalls -= 1;
             inode.changed.notify_all();
             if outcome.is_err() {
                 return;

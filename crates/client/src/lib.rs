@@ -74,7 +74,7 @@ pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
 pub use read::keeper::LeaseKeeper;
 pub use read::pages::{PageLease, StalledPages};
 pub use write::{
-    KernelOffset, LongAppend, LongWrite, Merge, Rivals, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel,
+    KernelOffset, LongWrite, Merge, Rivals, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel,
 };
 
 /// The state machines with which a file's owner binds new chunks to chains. They do no I/O, so the simulator runs them

@@ -140,6 +140,8 @@ impl Workers {
             .queue
             .await_receivers
             .get_or_init(|| Box::new(move || asked.gate.await_receivers()));
+        let asked = workers.clone();
+        std::thread::Builder::new().name("surveys".into()).spawn(move || asked.adapter.keep_surveying())?;
         let requests = inherited.iter().filter_map(|slot| slot.reclaim(&workers.device));
         requests.for_each(|request| workers.adapter.writes_in_flight.receive(&request));
         inherited.into_iter().try_for_each(|slot| workers.spawn(Some(slot)))?;
@@ -267,11 +269,13 @@ impl Workers {
         Ok(())
     }
 
+    /// Runs before another host's change to a followed file returns.
     fn correct_owner(self: &Arc<Self>, inode: InodeId) {
         if self.adapter.has_former_owner(inode) {
             let workers = self.clone();
             self.adapter.sizes.correct_for_other_host(move || workers.adapter.correct_owner(inode));
         }
+        self.adapter.await_survey(inode.0, None);
     }
 
     fn note_release(&self, request: &Request) {
@@ -453,7 +457,8 @@ impl Workers {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(&answer.parts())),
             Ok(None) => {}
             Err(errno) => {
-                self.refuse(header, errno);
+                let write = part.filter(Part::is_write);
+                self.refuse(header, write.map_or(errno, |write| self.adapter.error_for_write(&write, errno)));
                 call.synced.into_iter().for_each(|handle| self.adapter.client.confirm_report(handle));
             }
         }
@@ -478,7 +483,7 @@ impl Workers {
             false => Arc::into_inner(held).map(Some).ok_or(Errno::IO),
         });
         unserved.unwrap_or_else(|errno| {
-            self.refuse(write.header, errno);
+            self.refuse(write.header, self.adapter.error_for_write(&write, errno));
             None
         })
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use catena_client::{Handle, InodeId, ReadKind};
 use rustix::io::{Errno, Result};
 
-use super::{AMBIGUOUS, Adapter, ToErrno};
+use super::{Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::MAX_DATA_BYTES;
 use crate::memory::{Memory, ReadData};
@@ -15,7 +15,7 @@ use crate::split::Part;
 use crate::split::callers::{Hints, Seen, WaitingCall, is_synchronous};
 use crate::split::progress::Progress;
 use crate::split::queue::Turn;
-use crate::split::steps::{CHUNK, Cut, StepReader, length_of, steps, take_front};
+use crate::split::steps::{CHUNK, StepReader, length_of, steps};
 use crate::split::submission::Submission;
 
 impl Adapter {
@@ -35,13 +35,26 @@ impl Adapter {
     }
 
     fn read_in_turn(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
-        let (split, size) = (&self.split, part.transfer.size);
-        let remembered = call.may_be_part.then(|| self.followed_size(InodeId(part.header.node))).flatten();
+        let least_size =
+            self.least_size(&part).inspect(|&size| self.split.queue.note_least_size(&part, size));
         if call.may_be_part
-            && let Turn::Served(outcome) = split.queue.await_turn(&part, None, || call.interrupt.is_raised())
+            && let Turn::Served(outcome) =
+                self.split.queue.await_turn(&part, None, || call.interrupt.is_raised())
         {
             return outcome.map(ReadData::uncharged);
         }
+        let mut filled = self.lead_read(part, call, memory)?;
+        if !may_be_cut(&part, least_size, &filled.parts) {
+            return Ok(filled);
+        }
+        // The raise can wait for a truncate, and that for a page read which needs this read's share of the memory.
+        filled = ReadData::uncharged(std::mem::take(&mut filled.parts));
+        self.refuse_if_cut(&part).map(|()| filled)
+    }
+
+    /// Serves a request that no unserved part precedes.
+    fn lead_read(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
+        let (split, size) = (&self.split, part.transfer.size);
         let progress = split.progress.before(&part);
         if let Some(progress) = progress
             && let Some(reader) = split.progress.take_reader(&progress)
@@ -54,13 +67,11 @@ impl Adapter {
         let may_tear = split.limits.may_go_on(size)
             && !part.bytes().end.is_multiple_of(CHUNK)
             && !self.client.is_immutable(InodeId(part.header.node));
-        let may_be_cut = remembered.is_some_and(|size| split.limits.may_be_cut_after(part.bytes(), size));
         // The kernel would turn the error of a synchronous call's later part into a short count.
         let may_end_early = || !split.is_busy(&part);
         // A short request is seldom a part. One that meets the end of the file needs no look at its caller.
         let mut alone = None;
-        if progress.is_none() && !(split.limits.gathers(&part) && (may_tear || may_be_cut || may_end_early()))
-        {
+        if progress.is_none() && !(split.limits.gathers(&part) && (may_tear || may_end_early())) {
             let filled = self.read_alone(part, call, memory)?;
             if !may_tear || filled.length() < size as usize {
                 return Ok(filled);
@@ -75,24 +86,11 @@ impl Adapter {
             }
             (_, Some(filled)) => Ok(filled),
             (Seen::NotFound(Submission::Pinning), None) if may_tear => Err(Errno::IO),
-            (Seen::NotFound(submission), None) if !is_synchronous(&part) => {
-                let remembered = remembered.filter(|_| submission != Submission::Hidden);
-                if may_tear || may_be_cut {
-                    return self.read_for_followers(part, remembered, call, memory);
-                }
-                split.queue.leave(&part);
-                self.read_step(part, &mut split.limits.reader(part.bytes(), remembered), call, memory)
+            (Seen::NotFound(_), None) if may_tear && !is_synchronous(&part) => {
+                self.read_for_followers(part, call, memory)
             }
             (_, None) => self.read_alone(part, call, memory),
         }
-    }
-
-    /// The kernel's size, if that is known, and no call that has made the file longer can have returned.
-    fn followed_size(&self, inode: InodeId) -> Option<u64> {
-        let [node] = self.nodes.all(inode)[..] else { return None };
-        self.sizes
-            .look(node, |it| it.is_exact().then(|| it.high()))
-            .filter(|_| !self.client.may_miss_sizes(inode))
     }
 
     fn read_alone(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
@@ -122,30 +120,15 @@ impl Adapter {
         memory: &Memory,
     ) -> Result<ReadData> {
         let mut filled = ReadData::uncharged(Vec::new());
-        let cut = reader.cut;
         filled.parts = reader.take(part.transfer.size as usize, |step| {
-            filled = self.fetch(part, step.clone(), call, memory)?;
-            if let Some(Cut { end, size }) = cut
-                && size < step.end
-                && step.start + filled.length() as u64 == step.end
-                && self.client.size(InodeId(part.header.node)).errno()? > end
-            {
-                // The read would have the start of that write, and a length from before it.
-                if self.client.may_be_inside_a_write(InodeId(part.header.node), size).errno()? {
-                    return Err(AMBIGUOUS);
-                }
-                return Ok(take_front(
-                    &mut filled.parts,
-                    size.checked_sub(step.start).ok_or(AMBIGUOUS)? as usize,
-                ));
-            }
+            filled = self.fetch(part, step, call, memory)?;
             Ok(std::mem::take(&mut filled.parts))
         })?;
         Ok(filled)
     }
 
     /// An earlier process may have served the start of this chunk. If the file has changed since, the caller is given that
-    /// start again, from the present version. If it has altered its vector meanwhile, the call ends short instead.
+    /// start again, from the present version. A call with a vector ends short instead, since only the kernel knows its addresses.
     fn begin_reading(
         &self,
         part: Part,
@@ -161,9 +144,9 @@ impl Adapter {
         let present = self.read_step(part.for_bytes(&served), &mut reader, call, memory)?.joined();
         // Opened while the caller is sure to wait, so that an inspection which is given up cannot write to its next program.
         let open = move || File::options().write(true).open(format!("/proc/{}/mem", part.header.pid)).ok();
-        let is_inherited = self.split.progress.is_inherited_unchanged(waiting);
+        let may_write = waiting.has_fixed_buffer && self.split.progress.is_inherited(waiting.id);
         let (buffers, waiting) =
-            (is_inherited.then(|| self.inspections.run(part.header, open)).flatten(), waiting.clone());
+            (may_write.then(|| self.inspections.run(part.header, open)).flatten(), waiting.clone());
         let bring_up_to_date = move || {
             let mut given = vec![0; present.len()];
             waiting.copy(served.start, &mut given).ok()?;
@@ -231,13 +214,7 @@ impl Adapter {
         filled
     }
 
-    fn read_for_followers(
-        &self,
-        part: Part,
-        remembered: Option<u64>,
-        call: &mut Call,
-        memory: &Memory,
-    ) -> Result<ReadData> {
+    fn read_for_followers(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
         self.await_queue(InodeId(part.header.node), || !call.interrupt.is_raised());
         if call.interrupt.is_raised() {
             return Err(Errno::INTR);
@@ -245,14 +222,23 @@ impl Adapter {
         let followers = self.split.queue.gather(&part, |_| ());
         let parts = Vec::from_iter([part].into_iter().chain(followers.iter().map(|it| it.part)));
         let end = parts[followers.len()].bytes().end;
-        let mut reader = self.split.limits.reader(part.transfer.offset..end, remembered);
+        let mut reader = StepReader::new(part.transfer.offset..end);
         if followers.is_empty() {
             return self.read_step(part, &mut reader, call, memory);
         }
+        let least_sizes =
+            Vec::from_iter(followers.iter().map(|it| it.least_size.or_else(|| self.least_size(&it.part))));
         let own = self.read_gathered(&parts, &mut reader, call, memory);
         let own = own.inspect_err(|_| self.keep_place(part, call))?;
         for (index, follower) in followers.into_iter().enumerate() {
-            follower.finish(Ok(self.read_gathered(&parts[index + 1..], &mut reader, call, memory)?));
+            let bytes = self.read_gathered(&parts[index + 1..], &mut reader, call, memory)?;
+            let least_size = least_sizes[index];
+            let verdict = if may_be_cut(&follower.part, least_size, &bytes) {
+                self.refuse_if_cut(&follower.part)
+            } else {
+                Ok(())
+            };
+            follower.finish(verdict.map(|()| bytes));
         }
         Ok(ReadData::uncharged(own))
     }
@@ -275,4 +261,9 @@ impl Adapter {
         }
         Ok(first)
     }
+}
+
+fn may_be_cut(part: &Part, least_size: Option<u64>, filled: &[Bytes]) -> bool {
+    least_size.is_some_and(|size| size <= part.bytes().end)
+        && length_of(filled) == part.transfer.size as usize
 }

@@ -71,7 +71,7 @@ impl Adapter {
         part.header.node = self.nodes.inode(node).0;
         Joining::new(self, node, part, held, call, memory)
             .serve(reply)
-            .inspect_err(|_| _ = self.sizes.change(node, |it| it.fail_write(part.header.unique)))
+            .inspect_err(|_| self.note_failed_write(node, part.header))
     }
 
     pub fn inode(&self, node: u64) -> InodeId {
@@ -401,11 +401,9 @@ impl<'work> Joining<'work> {
         let last = followers.last().map_or(part, |last| last.part);
         let steps = steps(part.bytes().start..last.bytes().end);
         let kind = match &steps[..] {
-            [first, _, ..] if kind.is_none() => Some(adapter.classify_joined(
-                node,
-                &part.for_bytes(first),
-                &self.assemble(first, true)?.bytes,
-            )),
+            [first, _, ..] if kind.is_none() => {
+                Some(adapter.classify_joined(node, &part.for_bytes(first), &self.assemble(first)?.bytes))
+            }
             _ => kind,
         };
         if kind == Some(WriteKind::Offset) {
@@ -420,95 +418,77 @@ impl<'work> Joining<'work> {
 
     /// The kind of the write for which the caller is seen to have made `part`.
     fn seen_kind(&self, part: Part) -> WriteKind {
-        let assembled = self.assemble(&part.bytes(), true);
+        let assembled = self.assemble(&part.bytes());
         assembled.map_or(WriteKind::Unknown, |buffer| self.adapter.seen_kind(self.node, &part, &buffer.bytes))
     }
 
     /// Calls `accepted` once the last step can no longer fail. The steps end early at a bad address of the caller's.
-    fn write_steps(
-        &self,
-        steps: &[Range<u64>],
-        mut kind: Option<WriteKind>,
-        accepted: &dyn Fn(),
-    ) -> Result<()> {
-        let Self { adapter, node, part, .. } = *self;
-        let mut long_append = None;
+    fn write_steps(&self, steps: &[Range<u64>], kind: Option<WriteKind>, accepted: &dyn Fn()) -> Result<()> {
         let to_assemble =
             steps.iter().filter(|step| self.in_place(step).is_none()).map(|step| step.end - step.start);
         let longest = to_assemble.max().unwrap_or(0) as usize;
-        self.credit.set(self.memory.take_for_joining(longest, InodeId(part.header.node), self.call)?);
+        self.credit.set(self.memory.take_for_joining(longest, InodeId(self.part.header.node), self.call)?);
+        if steps.len() > 1 && kind != Some(WriteKind::Offset) {
+            let record = self.collect(steps)?;
+            return self.write_step(steps[0].start, &record, kind, &|| ());
+        }
         for (index, step) in steps.iter().enumerate() {
-            let buffer = self.assemble(step, long_append.is_none())?;
+            let buffer = self.assemble(step)?;
             self.resume_hold()?;
-            let bytes = step.start..step.start + buffer.bytes.len() as u64;
-            let joined = part.for_bytes(&bytes);
-            if index == 0 && steps.len() > 1 {
-                if kind == Some(WriteKind::Append)
-                    && bytes == *step
-                    && self.append_whole(&buffer.bytes, steps)?
-                {
-                    return Ok(());
-                }
-                if kind != Some(WriteKind::Offset) {
-                    let length = steps[steps.len() - 1].end - step.start;
-                    long_append =
-                        Some(adapter.client.begin_long_append(Handle(part.transfer.handle), length).errno()?);
-                }
-            }
-            let note = || {
-                self.written.set(bytes.end);
-                if index + 1 == steps.len() {
-                    accepted();
-                }
-            };
-            match adapter.write_joined(node, &joined, &buffer.bytes, Some(&buffer), Joined::Yes(kind), &note)
-            {
+            let is_last = index + 1 == steps.len();
+            match self.write_step(step.start, &buffer, kind, if is_last { accepted } else { &|| () }) {
                 // That error would say that nothing has changed.
                 Err(AMBIGUOUS) if index > 0 => return Err(Errno::IO),
                 outcome => outcome?,
             }
-            if bytes != *step {
+            if self.written.get() < step.end {
                 break;
             }
-            // A write of unknown kind has gone to its offset, and nobody else can write meanwhile.
-            kind = kind.filter(|&kind| kind == WriteKind::Append).or(Some(WriteKind::Offset));
         }
         Ok(())
     }
 
-    /// Stores an append of several steps, of which `first` has the first one's bytes, so that no failure leaves a part of it.
-    /// Returns false, having changed nothing, if there is no room to collect it, or meta's release takes no such record.
-    fn append_whole(&self, first: &[u8], steps: &[Range<u64>]) -> Result<bool> {
-        let (Self { adapter, node, part, .. }, start) = (self, steps[0].start);
-        let mut staging = Staging::new(self.memory, (steps[steps.len() - 1].end - start) as usize);
-        staging = staging.and_then(|mut it| it.extend(first).map(|()| it));
-        for step in &steps[1..] {
-            let bytes = self.assemble(step, true)?.bytes;
-            staging = staging.and_then(|mut it| it.extend(&bytes).map(|()| it));
-            if staging.is_err() || (bytes.len() as u64) < step.end - step.start {
-                break;
-            }
-        }
-        let staged = staging.and_then(Staging::finish);
-        let Ok(bytes) = staged.inspect_err(|error| {
-            tracing::warn!("a long append is written in steps, because it cannot be collected: {error}")
-        }) else {
-            return Ok(false);
+    fn write_step(
+        &self,
+        start: u64,
+        step: &ZeroCopyBuffer,
+        kind: Option<WriteKind>,
+        accepted: &dyn Fn(),
+    ) -> Result<()> {
+        let joined = self.part.for_bytes(&(start..start + step.bytes.len() as u64));
+        let note = || {
+            self.written.set(joined.bytes().end);
+            accepted();
         };
-        let whole = part.for_bytes(&(start..start + bytes.len() as u64));
-        let record = ZeroCopyBuffer { memory_bytes: bytes.len(), bytes };
-        let note = || self.written.set(whole.bytes().end);
-        match adapter.write_joined(
-            *node,
-            &whole,
-            &record.bytes,
-            Some(&record),
-            Joined::Yes(Some(WriteKind::Append)),
-            &note,
-        ) {
-            Err(Errno::MSGSIZE) => Ok(false),
-            outcome => outcome.map(|()| true),
-        }
+        self.adapter.write_joined(self.node, &joined, &step.bytes, Some(step), Joined::Yes(kind), &note)
+    }
+
+    /// Puts together a write of several steps that may be an append, so that no failure can leave a part of it.
+    fn collect(&self, steps: &[Range<u64>]) -> Result<ZeroCopyBuffer> {
+        let length = (steps[steps.len() - 1].end - steps[0].start) as usize;
+        let fill = |mut staging: std::io::Result<Staging>| {
+            for step in steps {
+                let Ok(filled) = &mut staging else { break };
+                let bytes = self.assemble(step)?.bytes;
+                staging = filled.extend(&bytes).and(staging);
+                if (bytes.len() as u64) < step.end - step.start {
+                    break;
+                }
+            }
+            Ok(staging.and_then(Staging::finish))
+        };
+        let bytes = match fill(Staging::new(self.memory, length))? {
+            Ok(bytes) => bytes,
+            Err(error) => {
+                tracing::warn!(
+                    length,
+                    "a long append exceeds `call-memory-mib`, since no temporary file can hold it: {error}"
+                );
+                let turn = self.memory.take_turn_beyond_budget(self.call)?;
+                fill(Staging::in_memory(turn, length))?.map_err(|_| Errno::NOMEM)?
+            }
+        };
+        Ok(ZeroCopyBuffer { memory_bytes: bytes.len(), bytes })
     }
 
     /// The step's bytes, if one request has them all in memory.
@@ -518,8 +498,7 @@ impl<'work> Joining<'work> {
         held.written_in_place((step.start - bytes.start) as usize..(step.end - bytes.start) as usize)
     }
 
-    /// Unless `is_patient`, another host may be waiting, so the caller's pages are awaited for a limited time.
-    fn assemble(&self, step: &Range<u64>, is_patient: bool) -> Result<ZeroCopyBuffer> {
+    fn assemble(&self, step: &Range<u64>) -> Result<ZeroCopyBuffer> {
         if let Some(buffer) = self.in_place(step) {
             return Ok(buffer);
         }
@@ -543,11 +522,10 @@ impl<'work> Joining<'work> {
             let may_wait = || {
                 // A caller whose pages are slow to come must not keep the memory from other writes.
                 self.credit.take();
-                let is_overdue = began.elapsed() >= MAX_WAIT_FOR_CALLER;
-                if is_overdue {
+                if began.elapsed() >= MAX_WAIT_FOR_CALLER {
                     self.let_hold_lapse(step.start);
                 }
-                !self.call.interrupt.is_raised() && (is_patient || !is_overdue)
+                !self.call.interrupt.is_raised()
             };
             buffer = self
                 .adapter

@@ -8,6 +8,7 @@ mod admission;
 mod allocate;
 mod attributes;
 mod copy;
+mod cut_reads;
 mod deleted;
 mod discards;
 mod grafts;
@@ -258,7 +259,11 @@ impl Adapter {
             self.own_files.close(inode, header.opcode == opcode::FSYNC);
         }
         match header.opcode {
-            opcode::FSYNC | opcode::FLUSH => self.check_kept_pages(Check::File(inode)),
+            opcode::FSYNC | opcode::FLUSH => {
+                self.check_kept_pages(Check::File(inode));
+                let handle = arguments.clone().take()?;
+                self.await_survey(node, (header.opcode == opcode::FLUSH).then_some(handle));
+            }
             opcode::RELEASE => {
                 let handle: u64 = arguments.clone().take()?;
                 self.discards.remove_if(node, |discard| discard.handle == handle);
@@ -390,6 +395,7 @@ impl Adapter {
         } else {
             self.retries.end(header.pid);
         }
+        self.note_stat(node, header);
         self.last_directories.note_getattr(header.pid, node, &found, parent);
         self.sizes.void_unless_same(node, found.size);
         Ok(if client.is_immutable(inode) {

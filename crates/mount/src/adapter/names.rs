@@ -225,6 +225,7 @@ impl Adapter {
         let handle = Handle(open.handle);
         self.list_if_readable(attributes.inode.0, handle, request.flags)
             .inspect_err(|_| drop(self.client.release(handle)))?;
+        self.note_opened(attributes.inode.0, header, handle, request.flags);
         Ok([entry, encode(open)].concat())
     }
 

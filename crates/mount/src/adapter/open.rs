@@ -33,6 +33,7 @@ impl Adapter {
         self.sizes.admit_open(node).and_then(follow).inspect_err(|_| _ = self.release(node, handle))?;
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);
+        self.note_opened(node, header, handle, request.flags);
         Ok(open)
     }
 
@@ -76,6 +77,8 @@ impl Adapter {
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
         let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
         self.files.unlist(node, handle);
+        let is_last = !self.client.is_open(inode);
+        self.files.change(node, |file| file.least_sizes.release(handle.0, is_last));
         if !self.client.is_open_for_writing(inode) {
             self.check_kept_pages(Check::ClosedFile(inode));
         }

@@ -8,11 +8,14 @@ use rustix::io::{Errno, Result};
 
 use super::{AMBIGUOUS, Adapter, ToErrno, is_write_back};
 use crate::fuse::abi::{self, InHeader, TransferIn};
+use crate::fuse::caller;
 use crate::fuse::own_calls::remembered_size;
+use crate::kernel::least_sizes::Since;
 use crate::kernel::refusals::{Place, Repetition, WriteId, decide};
 use crate::kernel::sizes::Shown;
 use crate::kernel::write_kind::Received;
 use crate::split::Part;
+use crate::split::steps::first_step;
 
 /// After an early reply the writer's next request wakes another thread, which costs more than a small copy.
 const MIN_EARLY_REPLY_BYTES: usize = 1 << 20;
@@ -67,7 +70,12 @@ impl Adapter {
             known_kind.map_or(is_at_size || write.has_o_append(), |kind| kind != WriteKind::Offset);
         let answer = |is_early: bool| {
             if !is_answered.replace(true) {
-                self.sizes.change(node, |it| it.end_write(header.unique, end, joined == Joined::No));
+                self.files.change(node, |file| {
+                    file.size.end_write(header.unique, end, joined == Joined::No);
+                    if caller_waits {
+                        file.least_sizes.note_call(header.pid, Since { request: header.number(), size: end });
+                    }
+                });
                 if !is_early {
                     self.sizes.deflate(node, None);
                 }
@@ -98,7 +106,7 @@ impl Adapter {
                 self.store(node, write, may_be_append, known_kind, options)
             })
             .inspect_err(|&errno| {
-                self.sizes.change(node, |it| it.fail_write(header.unique));
+                self.note_failed_write(node, header);
                 self.sizes.deflate(node, None);
                 if errno != AMBIGUOUS {
                     self.sizes.catch_up_soon(inode);
@@ -109,6 +117,25 @@ impl Adapter {
             answer(false);
         }
         Ok(())
+    }
+
+    /// The error for a program's write. Programs that use io_uring repeat a write after `EAGAIN`, and seldom after `EINTR`.
+    pub fn error_for_write(&self, write: &Part, errno: Errno) -> Errno {
+        let thread = write.header.pid;
+        let is_from_ring =
+            || self.inspections.run(write.header, move || Some(caller::is_io_uring_worker(thread)));
+        if errno == AMBIGUOUS && write.has_o_append() && is_from_ring() == Some(true) {
+            Errno::AGAIN
+        } else {
+            errno
+        }
+    }
+
+    pub(super) fn note_failed_write(&self, node: u64, header: InHeader) {
+        self.files.change(node, |file| {
+            file.size.fail_write(header.unique);
+            file.least_sizes.forget_call(header.pid);
+        });
     }
 
     fn store(
@@ -147,9 +174,16 @@ impl Adapter {
         if !write.caller_waits && self.sizes.look(node, |it| it.may_be(offset)) {
             self.sizes.adjust_soon(node);
         }
+        // A ring's entry may be another write's, so its append must also be where the kernel puts appends.
+        let is_certain = || {
+            offset == self.sizes.look(node, |it| it.high())
+                || !(self.may_continue_append(node, offset)
+                    || caller::is_io_uring_worker(header.pid)
+                    || caller::waits_in_asynchronous_write(header.pid))
+        };
         let place = match seen {
             WriteKind::Offset => return seen,
-            WriteKind::Append if write.caller_waits && !self.may_continue_append(node, offset) => {
+            WriteKind::Append if write.caller_waits && is_certain() => {
                 return seen;
             }
             _ => self.place(node, offset, header.unique),
@@ -217,6 +251,8 @@ impl Adapter {
     }
 }
 
-fn identify(write: Received) -> WriteId {
-    WriteId { offset: write.request.offset, hash: xxh3_64(write.bytes) }
+/// A long write is classified by its first step, so only that counts.
+fn identify(Received { request: TransferIn { offset, .. }, bytes, .. }: Received) -> WriteId {
+    let length = first_step(offset, bytes.len() as u64).map_or(0, |step| step.end as usize);
+    WriteId { offset, hash: xxh3_64(&bytes[..length]) }
 }

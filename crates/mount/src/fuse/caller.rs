@@ -22,7 +22,7 @@ use super::thread_state::{ProcessorUse, ThreadState};
 
 /// The processor time that a thread may use between sending a request and sleeping. It takes microseconds, but a
 /// running thread's count can lag by a tick of 10 ms.
-const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
+pub const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
 /// The pause between two looks at a thread starts here, and grows by a quarter each time.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -437,7 +437,8 @@ fn interpret(RawCall { number, arguments, width, .. }: RawCall) -> SystemCall {
     }
 }
 
-fn run_time(thread: u32) -> Option<Duration> {
+/// The processor time that the thread has used.
+pub fn run_time(thread: u32) -> Option<Duration> {
     ProcessorUse::of(&directory(thread)).map(|used| used.run_time)
 }
 

@@ -39,6 +39,13 @@ impl<'bytes> Arguments<'bytes> {
     }
 }
 
+impl InHeader {
+    /// It rises from request to request. The kernel sets the highest bit of one that it sends again.
+    pub fn number(self) -> u64 {
+        self.unique & !(1 << 63)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

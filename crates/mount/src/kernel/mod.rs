@@ -11,6 +11,7 @@ pub(crate) mod file;
 pub(crate) mod files;
 pub(crate) mod kept_pages;
 pub(crate) mod lease_waits;
+pub(crate) mod least_sizes;
 pub(crate) mod lookup_runs;
 pub(crate) mod nodes;
 pub(crate) mod own_renames;

@@ -36,6 +36,12 @@ struct State {
     receivers: Vec<SlotWatch>,
     /// The handles through which a call has been gathered.
     gathering_handles: HashSet<u64>,
+    /// Those through which a read has come that is long enough for a part of a cut one.
+    long_handles: HashSet<u64>,
+    /// The highest number among the reads and writes received.
+    last_request: u64,
+    /// The first result of [`Queue::last_request`]. No later read was in the kernel's queue when this process began to serve.
+    last_inherited: Option<u64>,
 }
 
 struct Entry {
@@ -43,6 +49,7 @@ struct Entry {
     /// A write's request, once its thread waits.
     held: Option<Arc<HeldRequest>>,
     may_be_early: bool,
+    least_size: Option<u64>,
     /// See [`Queue::keep_place`].
     is_suspended: bool,
     stage: Stage,
@@ -70,6 +77,8 @@ pub struct Follower<'queue> {
     queue: &'queue Queue,
     pub part: Part,
     pub held: Option<Arc<HeldRequest>>,
+    /// See [`Queue::note_least_size`].
+    pub least_size: Option<u64>,
     outcome: Option<Result<Vec<Bytes>>>,
 }
 
@@ -87,7 +96,15 @@ impl State {
     }
 
     fn insert(&mut self, part: Part, may_be_early: bool) {
-        let entry = Entry { part, held: None, may_be_early, is_suspended: false, stage: Stage::Unserved };
+        self.last_request = self.last_request.max(part.header.number());
+        let entry = Entry {
+            part,
+            held: None,
+            may_be_early,
+            least_size: None,
+            is_suspended: false,
+            stage: Stage::Unserved,
+        };
         self.entries.entry(part.header.pid).or_default().push(entry);
     }
 }
@@ -116,6 +133,10 @@ impl Queue {
         let mut state = self.state.lock();
         state.receivers.retain(|watch| watch.index != slot.index);
         let part = Part::of(request?)?;
+        state.last_request = state.last_request.max(part.header.number());
+        if !part.is_write() && self.limits.is_long(part.transfer.size) {
+            state.long_handles.insert(part.transfer.handle);
+        }
         let precedes = |earlier: &Part| self.is_followed_by(earlier, &part);
         let may_be_early = state.gathering_handles.contains(&part.transfer.handle)
             || state.receivers.iter().filter_map(|watch| watch.new_request(Part::of)).any(|it| precedes(&it));
@@ -135,6 +156,11 @@ impl Queue {
             None => state.insert(part, true),
         }
         Ticket(self, part)
+    }
+
+    /// Keeps a read's [least size](crate::kernel::least_sizes) for the leader that may serve it.
+    pub fn note_least_size(&self, read: &Part, size: u64) {
+        self.state.lock().entry(read).into_iter().for_each(|entry| entry.least_size = Some(size));
     }
 
     /// Waits while an earlier part may still gather this one. `held` is a write's request. An interrupt ends the wait only once
@@ -180,9 +206,18 @@ impl Queue {
         let (mut state, mut last, mut followers) = (self.state.lock(), *leader, Vec::new());
         while let Some(next) = state.unserved(leader).find(|later| self.is_followed_by(&last, &later.part)) {
             (next.stage, last) = (Stage::Gathered, next.part);
-            followers.push(Follower { queue: self, part: last, held: None, outcome: None });
+            followers.push(Follower {
+                queue: self,
+                part: last,
+                held: None,
+                least_size: next.least_size,
+                outcome: None,
+            });
         }
         note_last(&last);
+        if !leader.is_write() && last.bytes().end - leader.bytes().start >= self.limits.shortest_cut() {
+            state.long_handles.insert(leader.transfer.handle);
+        }
         state.gathering_handles.extend(followers.first().map(|_| leader.transfer.handle));
         // A write that can be neither kept nor spilled waits for memory, which these parts may be holding.
         let deadline = Instant::now() + MAX_WAIT_FOR_CALLER;
@@ -219,13 +254,31 @@ impl Queue {
         }
     }
 
+    /// No read that the kernel has handed out has a higher number.
+    pub fn last_request(&self) -> u64 {
+        self.await_receivers.get().inspect(|wait| wait());
+        let state = &mut *self.state.lock();
+        state.last_inherited.get_or_insert(state.last_request);
+        state.last_request
+    }
+
+    /// Whether the read may be a part of a long call. `is_inherited` says that a predecessor has opened its handle.
+    pub fn may_be_in_a_long_call(&self, read: &Part, is_inherited: impl FnOnce() -> bool) -> bool {
+        let (last, is_inherited) = (self.last_request(), is_inherited());
+        let state = self.state.lock();
+        state.long_handles.contains(&read.transfer.handle)
+            || (is_inherited && read.header.number() <= state.last_inherited.unwrap_or(last))
+    }
+
     pub(super) fn has_ungathered_write(&self) -> bool {
         let state = self.state.lock();
         state.entries.values().flatten().any(|it| it.part.is_write() && matches!(it.stage, Stage::Unserved))
     }
 
     pub(super) fn release(&self, handle: u64) {
-        self.state.lock().gathering_handles.remove(&handle);
+        let mut state = self.state.lock();
+        state.gathering_handles.remove(&handle);
+        state.long_handles.remove(&handle);
     }
 }
 

@@ -17,6 +17,7 @@ use super::read_buffers::ReadBuffers;
 use super::records::Records;
 use crate::fuse::Device;
 use crate::fuse::followed_nodes::FollowedNodes;
+use crate::split::surveys::Surveys;
 
 /// The mount's model of the kernel's cached state, for every FUSE node that is a regular file.
 pub struct Files {
@@ -28,6 +29,7 @@ pub struct Files {
     pub followed: FollowedNodes,
     pub page_reads: Arc<PageReads>,
     pub read_buffers: Arc<ReadBuffers>,
+    pub surveys: Surveys,
 }
 
 impl Files {
@@ -53,6 +55,7 @@ impl Files {
             followed,
             page_reads: Arc::default(),
             read_buffers: Arc::default(),
+            surveys: Surveys::default(),
         })
     }
 
@@ -106,6 +109,9 @@ impl Files {
             file.size.check_invariants();
         }
         file.save(node, &self.records);
+        if file.least_sizes.take_due(file.size.high()) {
+            self.surveys.add(node);
+        }
         Some(outcome)
     }
 }
