@@ -781,79 +781,86 @@ def test_an_outage_of_meta_costs_a_volumes_only_host_nothing(lab):
     expect(outcome is None and sizes == [10] * 4, f"fsync gives {outcome!r}, and other hosts see {sizes}")
 
 
+# A host gives an idle shared lease back after a second. A slower set-up begins again, on a new file.
+FRESH_NAMES = [f"file-{number}" for number in range(10)]
+
+
 def test_writers_of_slices_that_are_cut_off_together_keep_their_writes(lab):
     lab.up(mounts=4)
     write_file(lab.path(3, "other"), b"this host stays connected")
-    descriptors = [os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("file")[:3]]
-    for turn in range(6):
-        began = time.monotonic()
-        for host, descriptor in enumerate(descriptors):
-            os.pwrite(descriptor, b"abc"[host : host + 1] * MIB, (16 * (host + 1) + turn) * MIB)
-    # The lab would cut and heal them one after another, which is slow on a busy machine.
-    lab.signal(signal.SIGSTOP, "mount-0", "mount-1", "mount-2")
-    if time.monotonic() - began > 0.9:
-        pytest.skip("the machine is so slow that a host may have given its idle lease back")
+    for name in FRESH_NAMES:
+        descriptors = [os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths(name)[:3]]
+        for turn in range(6):
+            began = time.monotonic()
+            for host, descriptor in enumerate(descriptors):
+                os.pwrite(descriptor, b"abc"[host : host + 1] * MIB, (16 * (host + 1) + turn) * MIB)
+        # The lab would cut and heal them one after another, which is slow on a busy machine.
+        lab.signal(signal.SIGSTOP, "mount-0", "mount-1", "mount-2")
+        if time.monotonic() - began <= 0.9:
+            break
+        lab.signal(signal.SIGCONT, "mount-0", "mount-1", "mount-2")
+    else:
+        raise AssertionError("the hosts are never frozen in time")
     wait_until(lambda: lab.log("meta-0").count("session has expired") >= 3, "their leases end")
     lab.signal(signal.SIGCONT, "mount-0", "mount-1", "mount-2")
     for host in range(3):
         read_file(lab.path(host, "other"))  # It has rejoined.
     outcomes = [attempt(os.fsync, descriptor) for descriptor in descriptors]
-    found = read_file(lab.path(3, "file"))
+    found = read_file(lab.path(3, name))
     kept = [found.count(letter) / MIB for letter in b"abc"]
     expect(outcomes == [None] * 3 and kept == [6] * 3, f"fsync gives {outcomes}, and MiB kept of 6: {kept}")
 
 
+def freeze_in_a_shared_write(lab, beside=lambda there: None):
+    """Returns host 0's write, host 1's descriptor for the file, and the file's name."""
+    for name in FRESH_NAMES:
+        write_file(lab.path(2, name), b"0" * MIB)
+        here, there = (os.open(path, os.O_RDWR) for path in lab.paths(name)[:2])
+        beside(there)
+        for descriptor in [there, here] * 50:
+            began = time.monotonic()
+            os.pwrite(descriptor, b"1", 5000)
+        for server in lab.servers():
+            lab.do("cut", "mount-0", "--from", server)
+        late = in_thread(os.pwrite, here, b"late", 0).settle(0.05)
+        lab.signal(signal.SIGSTOP, "mount-0")
+        if time.monotonic() - began <= 0.9:
+            return late, there, name
+        lab.do("heal", "mount-0")
+        lab.signal(signal.SIGCONT, "mount-0")
+        late.result()
+    raise AssertionError("the host is never frozen in time")
+
+
 def test_a_frozen_hosts_write_to_a_shared_file_is_not_redone_over_another_hosts(lab):
     lab.up(mounts=3)
-    write_file(lab.path(2, "file"), b"0" * MIB)
-    here, there = (os.open(path, os.O_RDWR) for path in lab.paths("file")[:2])
 
-    def keep_sharing():
+    def keep_sharing(there):
         while True:
             os.pwrite(there, b"2", 6000)
             time.sleep(0.01)
 
-    in_thread(keep_sharing)
-    for descriptor in [there, here] * 50:
-        began = time.monotonic()
-        os.pwrite(descriptor, b"1", 5000)
-    for server in lab.servers():
-        lab.do("cut", "mount-0", "--from", server)
-    late = in_thread(os.pwrite, here, b"late", 0).settle(0.05)
-    lab.signal(signal.SIGSTOP, "mount-0")
-    if time.monotonic() - began > 0.9:
-        pytest.skip("the machine is so slow that the host may have given its idle lease back")
+    late, there, name = freeze_in_a_shared_write(lab, lambda there: in_thread(keep_sharing, there))
     lab.do("cut", "mount-0")
     wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
     os.pwrite(there, b"kept", 0)
     os.fsync(there)
     lab.do("heal", "mount-0")
     lab.signal(signal.SIGCONT, "mount-0")
-    outcome, found = late.outcome(60), read_file(lab.path(2, "file"), 0, 4)
+    outcome, found = late.outcome(60), read_file(lab.path(2, name), 0, 4)
     expect(found == b"kept", f"the frozen host's write gives {outcome!r}, and the file has {found}")
 
 
 def freeze_a_lock_holder_in_a_shared_write(lab):
-    """Returns host 0's write, host 1's descriptor for that file, and host 2's for the locked file."""
+    """Returns what `freeze_in_a_shared_write` does, and host 2's descriptor for the locked file."""
     lab.up(mounts=3)
-    write_file(lab.path(2, "file"), b"0" * MIB)
-    here, there = (os.open(path, os.O_RDWR) for path in lab.paths("file")[:2])
     held, _, wanted = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("lock"))
     fcntl.flock(held, fcntl.LOCK_EX)
-    for descriptor in [there, here] * 50:
-        began = time.monotonic()
-        os.pwrite(descriptor, b"1", 5000)
-    for server in lab.servers():
-        lab.do("cut", "mount-0", "--from", server)
-    late = in_thread(os.pwrite, here, b"late", 0).settle(0.05)
-    lab.signal(signal.SIGSTOP, "mount-0")
-    if time.monotonic() - began > 0.9:
-        pytest.skip("the machine is so slow that the host may have given its idle lease back")
-    return late, there, wanted
+    return *freeze_in_a_shared_write(lab), wanted
 
 
 def test_a_frozen_hosts_write_replaces_nothing_that_was_written_after_its_lock_had_passed_on(lab):
-    late, there, wanted = freeze_a_lock_holder_in_a_shared_write(lab)
+    late, there, name, wanted = freeze_a_lock_holder_in_a_shared_write(lab)
     began = time.monotonic()
 
     def keep_sharing(until):
@@ -872,12 +879,12 @@ def test_a_frozen_hosts_write_replaces_nothing_that_was_written_after_its_lock_h
     write.has_ended(1.2)
     lab.do("heal", "mount-0")
     lab.signal(signal.SIGCONT, "mount-0")
-    outcomes, found = (late.outcome(), write.outcome()), attempt(read_file, lab.path(2, "file"), 0, 4)
+    outcomes, found = (late.outcome(), write.outcome()), attempt(read_file, lab.path(2, name), 0, 4)
     expect(found == b"kept", f"the two writes give {outcomes}, and the file has {found}")
 
 
 def test_a_frozen_hosts_write_replaces_nothing_of_a_writer_whose_session_had_expired_too(lab):
-    late, there, wanted = freeze_a_lock_holder_in_a_shared_write(lab)
+    late, there, name, wanted = freeze_a_lock_holder_in_a_shared_write(lab)
     writes, has_lock_passed_on = [], False
 
     def write_on():  # An idle host would give its lease back.
@@ -900,7 +907,7 @@ def test_a_frozen_hosts_write_replaces_nothing_of_a_writer_whose_session_had_exp
     lab.signal(signal.SIGCONT, "mount-0")
     write.result(60)
     lab.do("heal", "mount-0")
-    outcome, found = late.outcome(60), read_file(lab.path(2, "file"), 0, 4)
+    outcome, found = late.outcome(60), read_file(lab.path(2, name), 0, 4)
     expect(found == b"kept", f"the frozen host's write gives {outcome!r}, and the file has {found}")
 
 
