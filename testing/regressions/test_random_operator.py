@@ -30,7 +30,8 @@ from harness import (
 )
 from harness.older_copies import fill_every_chain, has_doubts, is_io_error
 
-SEEDS = [int(seed) for seed in os.environ.get("CATENA_OPERATOR_SEEDS", "").split()]
+# Seed 14 has failed before.
+SEEDS = [int(seed) for seed in os.environ.get("CATENA_OPERATOR_SEEDS", "1 2 3 14").split()]
 DISASTERS = int(os.environ.get("CATENA_OPERATOR_DISASTERS", 3))
 SERVERS = [f"storage-{number}" for number in range(3)]
 FILES, CHUNKS = 4, 2

@@ -150,7 +150,6 @@ def test_endless_read_ahead_does_not_hold_up_another_hosts_writes(lab):
     mapping = Mapping(os.open(here, os.O_RDONLY), size, writable=False)
 
     def prefetch():
-        random.seed()
         while True:
             offset = random.randrange(size // PAGE - 3) * PAGE
             checked(libc.madvise(mapping.address + offset, 3 * PAGE, mmap.MADV_WILLNEED))

@@ -1,0 +1,46 @@
+# Steady CI
+
+**Summary.** CI could refuse a good commit by chance, and pass a bad one in silence. Four jobs drew a new seed in every run, and 15 tests of upgrades and the random operator never ran.
+Now a hash of the source code gives the seed, every seed that has failed is replayed, and a skip that is not listed fails CI. The previous release is built from the Git history.
+Each suite starts when its own builds end, and neither a failed build nor a lint hides another suite's results.
+
+## Seeds
+
+| Option | Why it was or was not chosen |
+|---|---|
+| A new seed in each run, as before | A run on the developer's machine says little about CI's. [Long campaigns](chaos.md) are the place for new faults |
+| One fixed seed | Every commit would meet the same faults for ever |
+| The commit's hash | A change to a document, or a rebase, would draw new faults |
+| **A hash of the product's and the harnesses' source files** | Chosen (`scripts/pool/seeds.py`). Documents, recorded costs and other tests do not change it |
+
+The pool passes the seed to chaos, the races, `proptest` and the regression tests. Python reseeds `random` from the system after each `fork`, so `in_process` seeds its child from the parent.
+The regression tests that already had fixed seeds keep them. `catena-test` without `--seed` still draws a new one, so long campaigns explore.
+
+A seed fixes the faults, but not their timing, so it makes a failure likelier to repeat, and no more. A few Rust tests still pick offsets and identifiers at random. None draws a fault that way.
+
+`testing/failed-seeds.tsv` lists the seeds that the journal names as having failed. Two have no other account. With 527727 the races on plain FUSE mounts once reported a hung call, and with 9100185757 the simulator reported a stall of 3.04 s.
+The seeds of the [outside checks](outside-checks.md) are not listed, because those programs are not in the repository.
+
+## Skips
+
+The pool printed `ok` for a skipped test. It now reads the reason from pytest's summary, or from the line `skipped: REASON` that a Rust test prints, and CI fails unless `scripts/pool/skips.tsv` has it.
+Elsewhere a skip is only printed, since a developer without root must skip more. A listed skip that does not occur is no failure, so the list holds on several kernels.
+
+## The previous release
+
+`scripts/build-previous-release` unpacks the released commit with `git archive`, and builds it with optimisation level `s`. A stored binary would be large, and would hold for one architecture.
+`test_upgrade_under_load.py` upgrades ten nodes, rolls them back, upgrades them again and finalises, beside eight loads that may get no error.
+
+## Builds and lints
+
+All suites used to wait for all six builds, which shared every core, and any failure or warning stopped the run before its first test.
+Now a build is a job with cores of its own, so that a test never shares a core with a compiler. The four builds that many tests need divide the machine, and the others follow.
+
+Lints still run inside the build of the tests, which [saves a second pass](test-time.md), but only warn. Cargo repeats a finished build's warnings, so the job `rust lints` runs the build again, and fails on any.
+A dead function, a broken link in the documentation and two of clippy's lints, each planted in a small crate, left the build passing and failed that job.
+We first meant to build again without lints after a failure. Cargo would then have taken those crates for finished, and the next run would have hidden the lint.
+
+## Costs
+
+Costs were recorded only by a run with a special flag, so 84 of 120 regression files had none. Their tests started last, with two cores each.
+Every run now prints each job's time and use of its cores, and `scripts/record-costs` reads any log.
