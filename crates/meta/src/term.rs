@@ -340,9 +340,9 @@ impl Term {
             };
             self.leader.use_format_level(self.chunks.format_level());
             let _timer = commits.time();
-            batches.into_iter().try_for_each(|batch| {
-                self.commit_watch.time(|| self.leader.commit_blocking(batch, runtime().handle()))
-            })?;
+            batches
+                .into_iter()
+                .try_for_each(|batch| self.commit_watch.time(|| self.leader.commit_blocking(batch)))?;
             self.durable_revision.store(revision, Ordering::Relaxed);
             drives.record(need)?;
             self.with_volume(Volume::committed);

@@ -19,6 +19,7 @@ mod congestion;
 mod heartbeat;
 mod link_permits;
 mod metrics;
+mod promises;
 mod replica;
 mod requests;
 mod retransmissions;
@@ -34,7 +35,7 @@ pub use catena_chunks::FORMAT as DRIVE_FORMAT;
 use catena_monitor::Identity;
 use catena_types::default_cache_mib;
 use catena_wire::{Credentials, Endpoint, Listener, spawn_at_default_priority};
-pub use replica::peer_data::{PeerAck, PeerData};
+pub use replica::peer_data::{PeerAck, PeerBytes, PeerData};
 pub use replica::peers::ChainService;
 
 use crate::server::Server;
@@ -187,5 +188,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         move || server.recover_drives()
     });
     catena_wire::raise_priority();
+    let asking = server.clone();
+    std::thread::Builder::new().name("promises".into()).spawn(move || promises::run(&asking))?;
     heartbeat::run(&server)
 }

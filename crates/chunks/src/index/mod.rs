@@ -12,6 +12,7 @@
 mod backend;
 mod deferred;
 mod digests;
+mod page_cache_share;
 mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -97,6 +98,7 @@ impl Index {
     /// differs or is missing.
     pub fn verify(file: &DiskFile) -> Result<Arc<KnownPages>> {
         Self::prepare(file)?;
+        let _share = page_cache_share::PAGE_CACHE.take(file.stored_bytes()?.min(file.length()?));
         file.prefetch();
         // redb offers the check only as the first part of a repair, whose other parts would take twice as long again.
         let stop_when_verified = |repair: &mut RepairSession| {

@@ -7,7 +7,6 @@
 //! may be running side by side, and the registration waits until the incumbent is declared dead.
 
 use std::collections::BTreeSet;
-use std::ops::Bound;
 
 use catena_types::heartbeat::{Heartbeat, TargetReport};
 use catena_types::sabotage::Bug;
@@ -252,9 +251,9 @@ impl Planner {
 
     pub(super) fn record_commit_sequences(&mut self, batch: &mut Batch) {
         let targets = &self.fleet.targets;
-        let later = targets.range((Bound::Excluded(self.commit_sequence_cursor), Bound::Unbounded));
-        let round_robin =
-            later.chain(targets.range(..=self.commit_sequence_cursor)).map(|(_, target)| target);
+        let (earlier, later) =
+            targets.as_slice().split_at(targets.partition_point(|&id, _| id <= self.commit_sequence_cursor));
+        let round_robin = later.values().chain(earlier.values());
         for target in round_robin
             .filter(|target| target.report.commit_sequence > target.record.commit_sequence)
             .take(COMMIT_SEQUENCES_PER_SECOND)

@@ -10,7 +10,6 @@ use catena_types::heartbeat::TermPosition;
 use catena_types::{Feature, Moment};
 use catena_wire::manager::{Status, TargetState};
 use catena_wire::meta::LogPosition;
-use catena_wire::runtime;
 use catena_wire::storage::Request;
 use tokio::time::sleep;
 
@@ -143,7 +142,7 @@ impl<'a> Recorder<'a> {
 
     fn save(&mut self) -> Result<(), Deposed> {
         let roster = self.tracker.roster();
-        self.term.leader.commit_blocking(roster.to_batch(), runtime().handle())?;
+        self.term.leader.commit_blocking(roster.to_batch())?;
         self.is_stored = true;
         if roster.former.is_empty() {
             let names = Vec::from_iter(roster.current.iter().map(|it| &*it.name)).join(", ");

@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use catena_types::lease_times::DIRECTORY_LEASE;
 use catena_types::{Epoch, InodeId, Layout, Origins};
 use serde::{Deserialize, Serialize};
 
 use super::Attributes;
 
-/// A directory's `Cached` lease ends this long after the call that got it was *sent*, so that a dead client
-/// cannot hold up creates.
-pub const DIRECTORY_LEASE: Duration = Duration::from_secs(1);
 /// A client releases a shared lease that it has not used for this long (for `SharedWrite`, not written under). The file
 /// can then be cached or owned again.
 pub const SHARED_IDLE: Duration = Duration::from_secs(1);

@@ -49,10 +49,10 @@ mod usage;
 mod view_page;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::heartbeat::Lineage;
+pub use catena_types::lease_times::{POLL_WAIT, SESSION_LEASE};
 use catena_types::{
     ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Place, Run, Stripe, Write,
 };
@@ -70,10 +70,6 @@ use crate::manager::ServiceKind;
 use crate::storage;
 use crate::{CheckIn, CheckInAck, Elected, Service};
 
-/// How long a client may rely on its leases after sending a poll or a join that succeeded.
-pub const SESSION_LEASE: Duration = Duration::from_secs(10);
-/// A poll with nothing to report is answered after this long.
-pub const POLL_WAIT: Duration = Duration::from_millis(400);
 /// Set in the [`ClientId`] of a mount. Meta limits mounts' sessions separately, so that other clients cannot use them
 /// all up.
 pub const MOUNT_BIT: u64 = 1 << 62;

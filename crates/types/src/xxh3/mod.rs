@@ -1,9 +1,16 @@
 //! XXH3, with the widest vector instructions that the processor has. Its values are stored on drives and decide where
 //! chunks lie, so the tests pin them.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+
 use twox_hash::{XxHash3_64, XxHash3_128};
 
 pub fn xxh3_64(bytes: &[u8]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(hash) = avx512::try_hash(bytes) {
+        return hash;
+    }
     XxHash3_64::oneshot(bytes)
 }
 
