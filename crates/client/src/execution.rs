@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use catena_os::thread;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{InodeInfo, Kind, Operation, Purpose, Serial};
 
@@ -117,7 +118,7 @@ impl Core {
         (state.execution.is_ruled_out, state.execution.queried) = (false, state.execution.queried.max(query));
         state.remember_until = inode.session.latest();
         while state.is_open_to(purpose) && Moment::now() < gives_up_at {
-            Guard::unlocked(&mut state, || std::thread::sleep(POLL_INTERVAL));
+            Guard::unlocked(&mut state, || thread::sleep(POLL_INTERVAL));
         }
         if state.is_open_to(purpose) {
             self.await_releases(&mut state);

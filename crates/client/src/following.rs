@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use catena_os::thread;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{InodeInfo, Operation, Serial};
 
@@ -324,7 +325,7 @@ impl Core {
                 });
                 break;
             }
-            std::thread::sleep(CALLBACK_POLL_INTERVAL);
+            thread::sleep(CALLBACK_POLL_INTERVAL);
         }
         let _ = inode.session.call(Operation::ConfirmSize { inode: inode.id, query, follows: follows() });
     }

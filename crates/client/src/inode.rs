@@ -8,15 +8,15 @@
 //! - A reply grants nothing unless its serial is higher than every serial seen for the inode.
 //! - Unsynced writes are dropped only together with an entry in the inode's [`FileErrors`].
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use catena_os::collections::HashSet;
+use catena_os::{Condvar, Mutex, MutexGuard};
 use catena_recovery::RecoveryTable;
 use catena_types::{Epoch, InodeId, Layout, Moment};
 use catena_wire::meta::{self, Claim, InodeInfo, Kind, LeaseMode, Name, Release, Serial, Timestamp, Want};
-use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::chunk_io::{FrozenChunks, StoredChunk};
 use crate::data_cache::FileData;
@@ -235,7 +235,7 @@ impl State {
             frozen: FrozenChunks::default(),
             data: FileData::default(),
             expires: Moment::ZERO,
-            absent: HashSet::new(),
+            absent: HashSet::default(),
             prefetcher: Prefetcher::default(),
             owner: None,
             committing_epoch: None,
@@ -456,7 +456,7 @@ impl State {
         self.mode = LeaseMode::None;
         self.lease_generation += 1;
         self.data.clear();
-        self.absent = HashSet::new();
+        self.absent = HashSet::default();
         self.shared = SharedUse::default();
         std::mem::take(&mut self.layout)
     }

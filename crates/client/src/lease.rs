@@ -3,8 +3,9 @@
 //! Functions that take a [`Guard`] may unlock it while they wait, and return with it locked.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use catena_os::clock;
 use catena_types::{FormatLevel, Moment};
 use catena_wire::meta::{
     self, AfterCommit, Claim, InodeInfo, LeaseMode, Notice, Operation, PendingAppend, Recall, Release, Reply,
@@ -182,7 +183,7 @@ impl Core {
         then: AfterCommit,
     ) -> Result<()> {
         await_shared_writers(inode, state)?;
-        let began = Instant::now();
+        let began = clock::now();
         inode.changed.wait_while_until(state, |state| state.readers > 0, began + LOCATE_GRACE);
         // Meta may be keeping a reader's request for the layout waiting until this mode has been released.
         inode.changed.wait_while_until(state, |state| state.readers > state.locating_readers, began + GRACE);
@@ -229,7 +230,7 @@ impl Core {
                     state.mode == LeaseMode::Cached && state.acquirers > 0 && state.serial < recall.serial;
                 recall.may_stay_cached && (awaits_grant || state.pages.are_staying)
             };
-            inode.changed.wait_while_until(&mut state, is_becoming_owner, Instant::now() + MAX_RESUME_WAIT);
+            inode.changed.wait_while_until(&mut state, is_becoming_owner, clock::now() + MAX_RESUME_WAIT);
             let is_resuming = |state: &mut State| state.resuming_writers > 0;
             inode.changed.wait_while_until(&mut state, is_resuming, Instant::now() + MAX_RESUME_WAIT);
             recall.mode = !(recall.may_stay_cached && self.share_pages(inode, &mut state));

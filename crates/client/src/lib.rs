@@ -46,6 +46,7 @@ mod lost_locks;
 mod maintenance;
 mod names;
 mod piece;
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 mod proxy;
 mod read;
 mod recovery;

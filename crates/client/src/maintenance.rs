@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use catena_os::thread;
 use catena_types::Moment;
 use catena_wire::conditions;
 use catena_wire::meta::{self, AfterCommit, LeaseMode, Release, VolumeId};
@@ -29,7 +30,7 @@ enum Task {
 impl Core {
     pub fn run_maintenance(self: Arc<Self>) {
         while !self.sessions.is_stopped() {
-            std::thread::sleep(INTERVAL);
+            thread::sleep(INTERVAL);
             let now = Moment::now();
             self.compensate_for_stalls(now);
             self.tasks.grow_for_stuck_jobs(TASK_THREADS);

@@ -7,16 +7,16 @@ use std::time::{Duration, Instant};
 
 use catena_chunk_client::ChunkClient;
 use catena_monitor::Encoder;
+use catena_os::{Mutex, clock};
 use catena_store::{Leader, Role};
 use catena_types::Era;
 use catena_types::heartbeat::Lineage;
 use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
 use catena_wire::meta::{BackupPage, Error, LogPosition, Meta, Reply, Request, Response};
+use catena_wire::task::{self, sleep, timeout};
 use catena_wire::upgrade::LevelFollower;
 use catena_wire::{Credentials, Handler, Peer, conditions, encoding};
-use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
 
 use crate::drive_witnesses::{Absences, Hearing, Roster, watch_fleet};
 use crate::lineage::LineageGuard;
@@ -113,7 +113,16 @@ impl Leadership {
         Ok(())
     }
 
-    pub async fn lead_one_term(&self) -> anyhow::Result<()> {
+    /// Stands by or leads, until the server must exit.
+    pub async fn run(self: &Arc<Self>) -> anyhow::Result<()> {
+        let announcer = task::spawn(self.clone().announce());
+        let _stop = OnDrop(|| announcer.abort());
+        loop {
+            self.lead_one_term().await?;
+        }
+    }
+
+    async fn lead_one_term(&self) -> anyhow::Result<()> {
         let lineage_guard = self.lineage_guard();
         let Some((leader, reader, lineage_id)) = self.stand_by(&lineage_guard).await? else { return Ok(()) };
         let witnesses =
@@ -147,8 +156,9 @@ impl Leadership {
             collector::start(&term, self.settings.volume)?;
             lineage_guard.follow(lineage_id, || term.durable_revision()).await
         };
-        let may_give_way = || self.gave_way_at.lock().is_none_or(|at| at.elapsed() >= GIVE_WAY_INTERVAL);
+        let may_give_way = || self.gave_way_at.lock().is_none_or(|at| clock::since(at) >= GIVE_WAY_INTERVAL);
         let is_contradicted = tokio::select! {
+            biased;
             () = term.run() => false,
             () = self.watch_usage(&term) => false,
             never = crate::room_claims::renew_for_ever(&term, self.chunks.manager()) => match never {},
@@ -172,7 +182,7 @@ impl Leadership {
 
     async fn give_way(&self, term: &Term) {
         tracing::warn!("giving way to a standby, because this leader cannot reach the volume's witnesses");
-        *self.gave_way_at.lock() = Some(Instant::now());
+        *self.gave_way_at.lock() = Some(clock::now());
         term.end();
         self.term.send_replace(None);
         // If the store does not answer, the term runs out by itself.
@@ -195,7 +205,7 @@ impl Leadership {
         &self,
         lineage_guard: &LineageGuard<'_>,
     ) -> anyhow::Result<Option<(Leader, Reader, u64)>> {
-        let (mut reader, began) = (Reader::default(), Instant::now());
+        let (mut reader, began) = (Reader::default(), clock::now());
         self.role.check_members().await?;
         // Before the log is read, since the formats of a higher level would look like damage.
         self.report_release(true).await?;
@@ -207,7 +217,7 @@ impl Leadership {
             self.role.check_for_loss(hear_drives(lineage_id.is_none())).await?;
         }
         self.report_release(false).await?;
-        tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
+        tracing::info!(volume = self.settings.volume.0, took = ?clock::since(began), "loaded; standing by");
         // A new volume starts in the current era, because an earlier volume with this number may have been
         // lost, and a restored manager would not know of it.
         let era = if reader.revision() == 0 { lineage_guard.era().await? } else { Era::default() };
@@ -221,6 +231,7 @@ impl Leadership {
             }
         };
         let leader = tokio::select! {
+            biased;
             leader = self.role.campaign_with_check(&address, era.first_term(), || hear_drives(false)) => leader?,
             error = follow => return Err(error),
         };
@@ -268,7 +279,7 @@ impl Leadership {
                     term.with_volume(|volume| volume.usage()).warnings(self.settings.volume.0.into())
                 {
                     tracing::warn!("{warning}");
-                    warning_due = Instant::now() + WARNING_INTERVAL;
+                    warning_due = clock::now() + WARNING_INTERVAL;
                 }
             }
             sleep(USAGE_INTERVAL).await;
@@ -294,7 +305,7 @@ impl Leadership {
     }
 
     /// Tells the manager where this server is, and whether it leads.
-    pub async fn announce(self: Arc<Self>) {
+    async fn announce(self: Arc<Self>) {
         let (mut changes, mut call_rate) = (self.term.subscribe(), CallRate::new());
         let mut has_failed = false;
         loop {
@@ -304,7 +315,7 @@ impl Leadership {
             let calls_per_second = call_rate.sample(&self.metrics);
             let server = MetaServer { volume, address: self.address, term: number, usage, calls_per_second };
             let request = manager::Request::AnnounceMeta(server);
-            let deadline = Instant::now() + 4 * ANNOUNCE_TIMEOUT;
+            let deadline = clock::now() + 4 * ANNOUNCE_TIMEOUT;
             let answer = self.chunks.manager().call(&request, ANNOUNCE_TIMEOUT, deadline).await;
             let had_failed = std::mem::replace(&mut has_failed, answer.is_err());
             match answer {

@@ -1,14 +1,15 @@
 //! Tells a volume of the chains that have been rolled back, inspects chunks on them for it, and lets the leader's own reads and writes ask it about chunks.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use catena_chunk_client::{Arbiter, Deadline, Error, Outcome, Piece};
+use catena_os::{clock, thread};
 use catena_types::Era;
 use catena_wire::manager::{MAX_CHAINS_ASKED, Request, Response};
 use catena_wire::meta::{DoubtQuery, Verdict, VolumeId};
+use catena_wire::task::sleep;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 
 use crate::term::Term;
 use crate::volume::Volume;
@@ -36,7 +37,7 @@ async fn learn_for_ever(term: &Arc<Term>, volume: VolumeId) {
                 continue;
             }
             let request = Request::Rollbacks(volume.0.into(), wanted);
-            match term.chunks.manager().call(&request, TIMEOUT, Instant::now() + 2 * TIMEOUT).await {
+            match term.chunks.manager().call(&request, TIMEOUT, clock::now() + 2 * TIMEOUT).await {
                 Ok(Response::Rollbacks(rollbacks)) => term.with_volume(|it| it.learn_rollbacks(rollbacks)),
                 answer => tracing::warn!(?answer, "calls on rolled back chains wait until a manager answers"),
             }
@@ -54,7 +55,7 @@ async fn inspect_for_ever(term: &Arc<Term>) {
             _ = done.send(());
         };
         // If no thread can be had, the waiting calls ask again.
-        _ = std::thread::Builder::new().name("inspect".into()).spawn(work);
+        _ = thread::Builder::new().name("inspect".into()).spawn(work);
         _ = ended.await;
     }
 }

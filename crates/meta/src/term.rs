@@ -5,7 +5,7 @@
 //! connections alive. One thread commits, so each group holds whatever arrived while the one before it was on
 //! its way.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -14,13 +14,14 @@ use std::time::Duration;
 
 use catena_chunk_client::ChunkClient;
 use catena_monitor::Histogram;
+use catena_os::collections::HashMap;
+use catena_os::{Condvar, Mutex, thread};
 use catena_store::{Batch, Deposed, Leader};
 use catena_types::Moment;
 use catena_wire::meta::{Error, LogPosition, Request, Response, Timestamp, VolumeId};
-use catena_wire::{CredentialsId, Peer, Scope, runtime};
-use parking_lot::{Condvar, Mutex};
+use catena_wire::task::{sleep, timeout};
+use catena_wire::{CredentialsId, Peer, Scope, task};
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{sleep, timeout};
 
 use crate::drive_witnesses::{Absences, Fleet, Interruption, Need, Recorder, Roster};
 use crate::log::Writer;
@@ -110,7 +111,7 @@ impl Term {
         volume.learn_abandoned_chains(chunks.abandoned_chains());
         let working = leader.clone();
         volume.on_progress = OnProgress(Box::new(move || working.record_progress()));
-        let state = Mutex::new(State { volume, waiting: HashMap::new(), tickets: 0 });
+        let state = Mutex::new(State { volume, waiting: HashMap::default(), tickets: 0 });
         Arc::new(Self {
             leader,
             chunks,
@@ -201,12 +202,13 @@ impl Term {
                 term.contradict();
             }
         };
-        std::thread::Builder::new().name("commit".into()).spawn(commit).map(drop)
+        thread::Builder::new().name("commit".into()).spawn(commit).map(drop)
     }
 
     /// Returns when the leader has been deposed.
     pub async fn run(self: &Arc<Self>) {
         tokio::select! {
+            biased;
             () = self.leader.deposed() => {}
             () = self.tick_for_ever() => {}
             never = self.commit_watch.count_for_ever(&self.leader) => match never {},
@@ -237,7 +239,7 @@ impl Term {
 
     /// Blocks on a [`Self::barrier`], and returns whether it succeeded. For threads outside the runtime.
     pub fn confirm(self: &Arc<Self>) -> bool {
-        runtime().block_on(self.barrier()).is_ok()
+        task::block_on(self.barrier()).is_ok()
     }
 
     pub fn with_volume<T>(self: &Arc<Self>, action: impl FnOnce(&mut Volume) -> T) -> T {
@@ -284,7 +286,7 @@ impl Term {
         inbox.is_being_served = !inbox.inputs.is_empty();
         if inbox.is_being_served {
             let term = self.clone();
-            runtime().spawn(async move { term.serve_inbox() });
+            task::spawn(async move { term.serve_inbox() });
         }
     }
 
@@ -319,7 +321,7 @@ impl Term {
     /// A job needs no proof of leadership: whatever a deposed leader writes, its successor fences or ignores.
     fn start(self: &Arc<Self>, job: Job) {
         let term = self.clone();
-        runtime().spawn_blocking(move || {
+        task::spawn_blocking(move || {
             let result = worker::perform(&term.chunks, &OwnVolume(&term), &job, &|| term.has_ended());
             if !term.has_ended() {
                 term.with_volume(|volume| volume.finished(job.inode, result, now()));

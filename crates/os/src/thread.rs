@@ -1,5 +1,6 @@
 //! Threads, as in `std::thread`.
 
+use std::cell::RefCell;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
@@ -121,6 +122,23 @@ impl<T: Default> LocalKey<T> {
         let Some(scheduler) = scheduler() else { return self.0.with(access) };
         let value = scheduler.local(key_of(self), || Rc::new(T::default()));
         access(value.downcast_ref().expect("a key has one type"))
+    }
+}
+
+impl<T: Default> LocalKey<RefCell<T>> {
+    #[inline]
+    pub fn with_borrow<R>(&'static self, access: impl FnOnce(&T) -> R) -> R {
+        self.with(|cell| access(&cell.borrow()))
+    }
+
+    #[inline]
+    pub fn replace(&'static self, value: T) -> T {
+        self.with(|cell| cell.replace(value))
+    }
+
+    #[inline]
+    pub fn set(&'static self, value: T) {
+        self.replace(value);
     }
 }
 

@@ -1,13 +1,14 @@
 //! The table of open handles.
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
+use catena_os::collections::HashMap;
+use catena_os::{Mutex, RwLock};
 use catena_recovery::RecoveryTable;
 use catena_types::InodeId;
 use catena_wire::meta::{Kind, Serial};
-use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use super::cursor::{DirectoryCursor, DirectoryEntry};

@@ -1,14 +1,16 @@
 //! The threads that drop a file's [pages](super::pages) from the cache above this client.
 
-use catena_types::{InodeId, Moment};
-use catena_wire::ThreadPool;
-use parking_lot::{Condvar, Mutex};
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+
+use catena_os::collections::HashMap;
+use catena_os::{Condvar, Mutex};
+use catena_types::{InodeId, Moment};
+use catena_wire::ThreadPool;
 
 use crate::{Result, StalledPages, interrupt};
 
@@ -137,7 +139,7 @@ impl Invalidator {
 
     fn run(&self, inode: InodeId) {
         if self.awaits_callback.load(SeqCst) {
-            self.callback.wait();
+            catena_os::wait_until_set(&self.callback);
         }
         self.unfinished.lock().entry(inode).and_modify(|drops| drops.is_queued = false);
         self.callback.get().inspect(|callback| callback(inode));

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use catena_os::thread;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{LeaseMode, Timestamp, Unsynced, Want};
 use rustix::io::Errno;
@@ -464,7 +465,7 @@ fn end_page_reads(state: &mut Guard<'_>) -> Result<()> {
     };
     while is_in_use(&state.pages) {
         interrupt::check()?;
-        Guard::unlocked(state, || std::thread::sleep(PAUSE / 2));
+        Guard::unlocked(state, || thread::sleep(PAUSE / 2));
     }
     state.pages.closes_at = Some(Moment::ZERO);
     let mut users = std::mem::take(&mut state.pages.users);

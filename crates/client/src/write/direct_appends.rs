@@ -9,13 +9,13 @@
 //! goes on until meta has published or dropped it. An interrupted caller withdraws the record before it returns.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use catena_os::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use catena_os::{Mutex, clock, thread};
 use catena_types::{Buffer, ChainId, Moment, Patch, Payload, Refusal, Stripe};
 use catena_wire::meta::{self, Operation, Placement, PlacementOutcome, Reply, Serial};
-use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::ZeroCopyBuffer;
@@ -250,10 +250,10 @@ impl DirectAppend {
                         .map_err(|it| if it.is_errno(Errno::INTR) { Errno::AGAIN.into() } else { it });
                 }
                 Reply::Placed(placement) => {
-                    let began = Instant::now();
+                    let began = clock::now();
                     report = Some((placement.id, self.fill(&placement, &mut refusals, silence_timeout)));
                     // Another host may choose the next chains too, and this write may have been merely slow.
-                    if began.elapsed() >= silence_timeout {
+                    if clock::since(began) >= silence_timeout {
                         silence_timeout *= 2;
                     }
                 }
@@ -303,8 +303,8 @@ impl DirectAppend {
         let mut chunk = self.inode.state.lock().frozen.locate(self.inode.id, piece.index, place);
         chunk.part = catena_types::FilePart::before_append(placement.dense_size, piece.index);
         let payload = Payload::checksummed(piece.offset, bytes);
-        let began = Instant::now();
-        let gives_up = || create && self.should_move(place.chain, began.elapsed(), silence_timeout);
+        let began = clock::now();
+        let gives_up = || create && self.should_move(place.chain, clock::since(began), silence_timeout);
         self.core.io.interruptibly_unless(&gives_up, |deadline| {
             self.core.io.write(chunk, placement.epoch, (patch, create), &payload, deadline)
         })
@@ -339,7 +339,7 @@ impl DirectAppend {
             if !chains.is_empty() {
                 return Ok(chains.into());
             }
-            std::thread::sleep(PAUSE_WITHOUT_CHAINS);
+            thread::sleep(PAUSE_WITHOUT_CHAINS);
         }
         Err(Error::stopped())
     }

@@ -20,6 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use catena_os::thread;
 use catena_types::{Buffer, InodeId, Moment};
 use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, Want};
 use rustix::io::Errno;
@@ -266,7 +267,7 @@ impl Core {
                     (stalled, interval) = (StalledPages::GoAround, FIRST_READERS_INTERVAL);
                 }
                 Ok(Reply::StillRead | Reply::StillMapped) => {
-                    std::thread::sleep(interval);
+                    thread::sleep(interval);
                     interval = MAX_READERS_INTERVAL.min(2 * interval);
                 }
                 _ => break,

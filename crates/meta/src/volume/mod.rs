@@ -68,6 +68,7 @@ mod stores;
 mod syncs;
 mod takeovers;
 #[cfg(test)]
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 mod tests;
 mod waiters;
 mod write_history;
