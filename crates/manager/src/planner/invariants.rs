@@ -28,11 +28,9 @@ impl Planner {
         // Otherwise one replica has taken over from all the members.
         if next.members.iter().any(|member| before.members.contains(member)) {
             for &member in next.members.iter().filter(|member| !before.members.contains(member)) {
-                assert_eq!(
-                    before.joiner,
-                    Some((member, JoinStage::Live)),
-                    "a new member has all the data: {next:?}"
-                );
+                let stage = before.joiner.filter(|&(joiner, _)| joiner == member).map(|(_, stage)| stage);
+                let is_complete = matches!(stage, Some(JoinStage::Live | JoinStage::Prevailing));
+                assert!(is_complete, "a new member has all the data: {next:?}");
             }
         }
         for &member in

@@ -167,6 +167,11 @@ fn the_drive_stores_and_backup_of_level_5_are_read_correctly() {
     start_and_restore(FormatLevel(5));
 }
 
+#[test]
+fn the_drive_stores_and_backup_of_level_6_are_read_correctly() {
+    start_and_restore(FormatLevel(6));
+}
+
 fn start_and_restore(level: FormatLevel) {
     let unpack = |root: &Path| unpack(level, root);
     let cluster = Cluster(ScratchLab::up_from(env!("CARGO_BIN_EXE_catena"), &options(), unpack).unwrap());
