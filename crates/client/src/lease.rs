@@ -232,7 +232,7 @@ impl Core {
             };
             inode.changed.wait_while_until(&mut state, is_becoming_owner, clock::now() + MAX_RESUME_WAIT);
             let is_resuming = |state: &mut State| state.resuming_writers > 0;
-            inode.changed.wait_while_until(&mut state, is_resuming, Instant::now() + MAX_RESUME_WAIT);
+            inode.changed.wait_while_until(&mut state, is_resuming, clock::now() + MAX_RESUME_WAIT);
             recall.mode = !(recall.may_stay_cached && self.share_pages(inode, &mut state));
             let outcome =
                 if recall.mode { self.give_up_mode_after_keepers(inode, &mut state) } else { Ok(()) };

@@ -264,7 +264,7 @@ impl Leadership {
 
     /// Tells the volume how full its store is, and warns of a limit that is near or a schedule that fails.
     async fn watch_usage(&self, term: &Arc<Term>) {
-        let mut warning_due = Instant::now();
+        let mut warning_due = clock::now();
         let _clear = OnDrop(|| [SCHEDULE_FAILS, SNAPSHOT_INCOMPLETE].into_iter().for_each(conditions::clear));
         loop {
             if let Some(bytes) = self.role.store_bytes().await {
@@ -274,7 +274,7 @@ impl Leadership {
             conditions::watch(SCHEDULE_FAILS, "scheduled snapshots are not being taken", schedules);
             let snapshots = term.with_volume(|volume| volume.check_scheduled_snapshots());
             conditions::watch(SNAPSHOT_INCOMPLETE, "a schedule's newest snapshot is incomplete", snapshots);
-            if Instant::now() >= warning_due {
+            if clock::now() >= warning_due {
                 for warning in
                     term.with_volume(|volume| volume.usage()).warnings(self.settings.volume.0.into())
                 {

@@ -473,7 +473,7 @@ fn end_page_reads(state: &mut Guard<'_>) -> Result<()> {
         interrupt::check()?;
         Guard::unlocked(state, || {
             users.retain_mut(|is_waiting_for_core| is_waiting_for_core());
-            std::thread::sleep(if users.is_empty() { Duration::ZERO } else { PAUSE / 2 });
+            thread::sleep(if users.is_empty() { Duration::ZERO } else { PAUSE / 2 });
         });
     }
     Ok(())
