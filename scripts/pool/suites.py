@@ -21,7 +21,7 @@ COMPILERS = {
     # The compiler that rustup installs is a little faster with huge pages.
     "MALLOC_CONF": "thp:always,metadata_thp:always",
 }
-# Mounts of the type `fuse`, as on every kernel that sends no SYNCFS. Other labs use `fuseblk`.
+# Mounts of the type `fuse`, as on a host without loop devices. Other labs use `fuseblk`.
 PLAIN_FUSE = {"CATENA_SYNCFS": "false"}
 # Chaos, the races and the fleet keep many nodes and hosts busy at once.
 HARNESS_CORES = 4

@@ -6,7 +6,6 @@ import errno
 import fcntl
 import functools
 import os
-import re
 import select
 import signal
 import tarfile
@@ -256,8 +255,6 @@ def test_an_operator_may_buffer_without_syncfs_and_is_told_what_that_gives_up(la
 
 
 def up_with_syncfs(lab):
-    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 18):
-        pytest.skip("the kernel passes syncfs on to no FUSE mount")
     if not os.access("/dev/loop-control", os.W_OK):
         pytest.skip("there are no loop devices")
     lab.up()

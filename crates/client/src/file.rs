@@ -94,6 +94,11 @@ impl Client {
         self.core.handles.get(handle).is_ok_and(|file| file.options.write)
     }
 
+    /// Whether a change through the handle may return before it is durable.
+    pub fn is_buffered(&self, handle: Handle) -> bool {
+        self.core.handles.get(handle).is_ok_and(|file| !file.options.sync)
+    }
+
     /// Makes all of this client's writes and mapped stores durable. Fails for as long as a file has dropped writes that no sync of that
     /// file has reported.
     pub fn sync_all(&self) -> Result<()> {

@@ -7,7 +7,6 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -21,9 +20,11 @@ use catena_wire::{Claims, Credentials};
 use parking_lot::RwLockWriteGuard;
 
 use crate::adapter::Adapter;
+use crate::buffering::Buffering;
 use crate::calls::Calls;
 use crate::fuse::own_mount::{self, OwnMount};
 use crate::fuse::paused::{Pause, Users};
+use crate::fuse::sync_block::SyncBlock;
 use crate::fuse::{Device, MappedNodes, own_calls, reply_memory, slots};
 use crate::kernel::nodes::ROOT_NODE;
 use crate::link::Link;
@@ -31,6 +32,7 @@ use crate::memory::Memory;
 use crate::privileges::{check_privileges, names_snapshot, proc_id};
 use crate::supervisor::protocol::{FIRST, MountOptions, MountState, Order, REPLACEMENT, RESTART, Report};
 use crate::supervisor::succession::{Descriptors, Succession};
+use crate::syncs::{Start, Syncs};
 use crate::workers::Workers;
 use crate::{Config, metrics, older_releases, overdue_pages, root};
 
@@ -164,6 +166,7 @@ impl Server {
             settings: settings.clone(),
             proc_id: proc_id(),
             lists_followed_nodes: true,
+            attends_to_sync_block: true,
         };
         link.report_with(report, metrics_socket.as_ref().map(AsFd::as_fd))?;
 
@@ -178,25 +181,13 @@ impl Server {
         measured.get_or_init(|| client.clone());
         link.report(Report::Resumed {})?;
 
-        let Event::Ordered(Order::Serve { negotiated, mount }, descriptors) = link.events.recv()? else {
+        let Event::Ordered(Order::Serve { negotiated, mount, has_sync_block }, mut descriptors) =
+            link.events.recv()?
+        else {
             bail!("the supervisor has not sent /dev/fuse");
         };
         let makes_own_calls = check_privileges().is_ok();
-        ensure!(!mount.as_ref().is_some_and(|mount| mount.has_lost_syncfs), older_releases::TOO_OLD);
-        let lacks_syncfs =
-            !options.read_only && !names_snapshot(&config.subdir) && !gets_syncfs(mount.as_ref());
-        let buffers_writes = !lacks_syncfs || config.buffer_without_syncfs;
-        calls.metrics.lacks_syncfs.store(!buffers_writes && config.syncfs != Some(false), Relaxed);
-        if !buffers_writes {
-            tracing::warn!(
-                "the kernel sends this mount no syncfs, so each write waits until it is durable; to buffer writes, set \
-                 buffer-without-syncfs, after which only fsync and close save them, and syncfs and sync do not"
-            );
-        } else if lacks_syncfs {
-            tracing::warn!(
-                "syncfs and sync save nothing on this mount, because buffer-without-syncfs is set"
-            );
-        }
+        let sync_block = descriptors.pop_if(|_| has_sync_block).map(SyncBlock::inherit).transpose()?;
         let mut descriptors = descriptors.into_iter();
         let (device_file, slots_file) =
             descriptors.next().zip(descriptors.next()).context("/dev/fuse is missing")?;
@@ -215,8 +206,15 @@ impl Server {
         let mut adapter =
             Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table, followed)?;
         adapter.is_read_only = options.read_only;
-        if !buffers_writes {
-            adapter.stop_buffering();
+        let buffering = Buffering::new(&config, calls.clone());
+        adapter.buffers_writes = buffering.is_on.clone();
+        if let Some((block, mount)) = sync_block.zip(mount.clone()) {
+            let (device, settings) = (device.clone(), settings.clone());
+            let start = Start { is_first: role == FIRST, needs_no_tripwire: config.sync_block };
+            adapter.syncs = Some(Syncs::start(block, device, mount, settings, buffering, start)?);
+        } else {
+            buffering
+                .decide(options.read_only || names_snapshot(&config.subdir) || gets_syncfs(mount.as_ref()));
         }
         adapter.set_root(root);
         let memory = Memory::new(call_bytes, zero_copy_bytes);
@@ -231,6 +229,11 @@ impl Server {
                 followed_nodes: followed_file,
                 mapped_nodes: Some(adapter.mapped.as_fd().try_clone_to_owned()?),
                 read_ahead: read_ahead_file,
+                sync_block: adapter
+                    .syncs
+                    .as_ref()
+                    .map(|it| it.block.as_fd().try_clone_to_owned())
+                    .transpose()?,
                 metrics_socket,
             };
             link.outlive_supervisor(
@@ -240,6 +243,7 @@ impl Server {
         }
         let workers =
             Workers::start(device, slots, role == RESTART, adapter, memory, calls, link.sender.clone())?;
+        workers.adapter.syncs.iter().try_for_each(|syncs| syncs.serve_with(workers.clone()))?;
         if role == FIRST && makes_own_calls {
             check_own_calls(|| own_calls::open_node(ROOT_NODE).map(drop))?;
         }
@@ -265,12 +269,14 @@ impl Server {
         let _small_backlog = with_timeout(FLUSH_TIMEOUT, || self.client.flush_for_handover())
             .context("cannot make buffered writes durable")?;
         self.workers.adapter.prepare_hand_over();
+        let stop_saving = |syncs| Syncs::stop_saving(syncs, FLUSH_TIMEOUT).context("a syncfs did not finish");
+        let no_saves = self.workers.adapter.syncs.as_deref().map(stop_saving).transpose()?;
         let flush_time = began.elapsed();
         let (stopped_at, no_raises) = self.quiesce()?;
         let quiesce_time = stopped_at.elapsed();
         self.save_and_close().inspect_err(|_| self.workers.resume())?;
         // The table is closed, so the successor would not learn of a raise between now and this process's exit.
-        std::mem::forget(no_raises);
+        std::mem::forget((no_raises, no_saves));
         tracing::info!(?flush_time, ?quiesce_time, calls_stopped_for = ?stopped_at.elapsed(), "handed over");
         Ok(())
     }
@@ -329,7 +335,7 @@ impl Drop for Server {
 }
 
 fn gets_syncfs(mount: Option<&MountState>) -> bool {
-    mount.is_some_and(|mount| mount.device_number.is_of_block_mount())
+    mount.is_some_and(|mount| mount.device_number.is_of_block_mount() && !mount.has_lost_syncfs)
 }
 
 /// Has the supervisor drop the mapped pages if this process is not running when it should begin to.

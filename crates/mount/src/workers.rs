@@ -27,6 +27,7 @@ use crate::adapter::{Adapter, is_write_back};
 use crate::calls::{Call, Calls};
 use crate::fuse::abi::{InHeader, InterruptIn, LockIn, READ_LOCKOWNER, TransferIn, WriteOut, opcode};
 use crate::fuse::slots::{SLOT_COUNT, Slot};
+use crate::fuse::sync_errors::HiddenFile;
 use crate::fuse::{Device, Request, is_linux_at_least};
 use crate::gate::Gate;
 use crate::kernel::write_backs::KEEPS_PAGES_IN_WRITE_BACK;
@@ -154,6 +155,10 @@ impl Workers {
         self.calls.close();
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.calls.is_closed()
+    }
+
     /// Stops receiving, waits until no call is running, and returns when it stopped. A call may be waiting for the cluster, or
     /// for a request that has not been received. So after `limit` and `extension`, serving goes on, and the error says
     /// since when. A drop of pages, which other hosts wait for, is held up for `limit` only.
@@ -254,6 +259,9 @@ impl Workers {
             }
             self.gate.end_receiving(slot);
             self.note_request(request);
+            if HiddenFile::written_by(header) == Some(HiddenFile::Tripwire) {
+                slot.clear();
+            }
             let held = self.memory.hold(buffer, length);
             self.stop_receiving();
             self.finish_suspended(slot, self.serve(header, part, ticket.is_some(), held));

@@ -1,4 +1,6 @@
-//! Makes changes durable through the handles that were opened before a remount turned buffering off.
+//! Makes changes durable through the handles that were opened while the mount still buffered writes.
+
+use std::sync::atomic::Ordering::SeqCst;
 
 use catena_client::Handle;
 use rustix::io::Result;
@@ -6,15 +8,9 @@ use rustix::io::Result;
 use super::{Adapter, ToErrno};
 
 impl Adapter {
-    /// From now on, every change is durable when it returns. Call it before the first request.
-    pub fn stop_buffering(&mut self) {
-        let inherited = self.client.open_handles().into_iter().filter(|(.., options)| !options.sync);
-        self.handles_to_sync = Some(inherited.map(|(handle, ..)| handle).collect());
-    }
-
     /// Whether [`Self::finish_inherited`] has anything to do.
     pub(super) fn must_sync(&self, handle: Handle) -> bool {
-        self.handles_to_sync.as_ref().is_some_and(|handles| handles.contains(&handle))
+        !self.buffers_writes.load(SeqCst) && self.client.is_buffered(handle)
     }
 
     /// Call before a write or a copy is answered.

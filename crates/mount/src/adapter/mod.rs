@@ -41,9 +41,8 @@ mod write;
 mod write_backs;
 mod writes_in_flight;
 
-use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use catena_client::{Caller, Client, Handle, InodeId, Kind, ZeroCopyBuffer};
@@ -85,6 +84,7 @@ use crate::kernel::windows::ReadAheadWindows;
 use crate::kernel::write_backs::WriteBacks;
 use crate::memory::{Memory, ReadData};
 use crate::split::SplitCalls;
+use crate::syncs::Syncs;
 
 /// Refuses a write or truncate that may rest on the kernel's stale size. Nothing has changed, and a second try works.
 /// That is what `EINTR` means, and it is the one error after which Python, Go, Rust and SQLite try again by themselves.
@@ -94,8 +94,10 @@ const AMBIGUOUS: Errno = Errno::INTR;
 pub struct Adapter {
     pub client: Client,
     pub is_read_only: bool,
-    /// On a mount that buffers no writes: the inherited handles that would.
-    handles_to_sync: Option<HashSet<Handle>>,
+    /// If not, every change is durable when it returns.
+    pub buffers_writes: Arc<AtomicBool>,
+    /// `None` if the mount has no sync block.
+    pub syncs: Option<Arc<Syncs>>,
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     baselines: Arc<Baselines>,
@@ -174,7 +176,8 @@ impl Adapter {
             mapped: Arc::new(MappedNodes::create()?),
             client,
             is_read_only: false,
-            handles_to_sync: None,
+            buffers_writes: Arc::new(true.into()),
+            syncs: None,
             nodes: files.nodes(),
             files,
             baselines: Arc::new(baselines),
@@ -220,6 +223,9 @@ impl Adapter {
     ) -> Result<Option<Answer>> {
         if request.header.opcode == opcode::NOTIFY_REPLY {
             return self.retrievals.deliver(request).map(|()| None);
+        }
+        if let Some(answer) = self.syncs.as_ref().and_then(|syncs| syncs.answer(&request)) {
+            return answer.map(|answer| answer.map(Answer::Small));
         }
         if let Some(answer) = self.answer_for_own_file(&request).or_else(|| processes::answer_probe(&request))
         {
@@ -269,7 +275,6 @@ impl Adapter {
                 self.discards.remove_if(node, |discard| discard.handle == handle);
                 self.check_kept_pages(Check::File(inode));
             }
-            opcode::SYNCFS => self.check_kept_pages(Check::All),
             _ => {}
         }
         Ok(Some(match header.opcode {
@@ -342,6 +347,12 @@ impl Adapter {
             }
             _ => Answer::Small(self.answer_small(node, request)?),
         }))
+    }
+
+    /// Serves `syncfs` and `sync`.
+    pub fn sync_all(&self) -> Result<()> {
+        self.check_kept_pages(Check::All);
+        self.client.sync_all().errno()
     }
 
     /// Call before any request is refused with `errno`. Returns the error to send.
@@ -435,7 +446,7 @@ impl Adapter {
                 .create(header, node, arguments.take()?, arguments.name()?)
                 .inspect(|_| self.windows.prepare_open(None)),
             opcode::OPEN => self.open_found(node, header, arguments.take()?).map(encode),
-            opcode::SYNCFS => client.sync_all().errno().map(encode),
+            opcode::SYNCFS => self.sync_all().map(encode),
             // Errors from RELEASE reach nobody, so `close` commits here.
             opcode::FLUSH => {
                 let FlushIn { handle, lock_owner, .. } = arguments.take()?;

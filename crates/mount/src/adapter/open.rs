@@ -1,5 +1,7 @@
 //! Opens and releases files.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use catena_client::{Handle, InodeId, OpenOptions};
 use rustix::io::Result;
 
@@ -65,7 +67,7 @@ impl Adapter {
     }
 
     pub(super) fn open_options(&self, header: InHeader, flags: i32) -> OpenOptions {
-        let options = OpenOptions::from_flags(if self.handles_to_sync.is_none() {
+        let options = OpenOptions::from_flags(if self.buffers_writes.load(SeqCst) {
             flags
         } else {
             flags | libc::O_DSYNC

@@ -11,6 +11,7 @@ pub mod file_leases;
 pub mod followed_nodes;
 mod inspections;
 mod kills;
+mod late_close;
 mod mapped_nodes;
 mod mount_point;
 pub mod own_calls;
@@ -27,9 +28,11 @@ pub mod segments;
 #[allow(dead_code, reason = "nothing settles yet")]
 pub mod settle;
 pub mod slots;
+pub mod sync_block;
+pub mod sync_errors;
 mod thread_state;
 
-pub use block_mount::keep_answering_destroy;
+pub use block_mount::{SyncPath, keep_answering_destroy};
 pub use deadline::{until_blocked, with_deadline, with_extensible_deadline};
 pub use device::{
     Device, MAX_DATA_BYTES, MAX_PARTIAL_PAGES, MAX_REQUEST_BYTES, Negotiated, is_linux_at_least, wanted_pages,

@@ -42,8 +42,9 @@ use self::protocol::{FIRST, MountOptions, MountState, NOTIFY_VARIABLE, Order, RE
 use self::succession::{Descriptors, Standby, Succession};
 use self::watchdog::Watchdog;
 use crate::fuse::followed_nodes::FollowedNodes;
+use crate::fuse::sync_block::{StandIn, SyncBlock};
 use crate::fuse::{
-    Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, keep_answering_destroy, slots,
+    Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, SyncPath, keep_answering_destroy, slots,
 };
 
 /// The signals that unmount.
@@ -60,7 +61,7 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 pub fn run(
     path: &Path,
     pid_file: Option<PathBuf>,
-    syncfs: bool,
+    syncs: SyncPath,
     settings: &str,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
@@ -69,15 +70,18 @@ pub fn run(
     {
         tracing::info!("ended the calls that waited for the dead mount on {}", path.display());
     }
-    let mount_point = MountPoint::prepare(path, syncfs)?;
+    let mount_point = MountPoint::prepare(path, syncs)?;
     let mut supervisor =
         Supervisor::new(pid_file, settings.into(), RecoveryTable::create_file()?, slots::create_file()?)?;
     let mut process = Process::start(Program::current()?, FIRST)?;
     let options = supervisor.await_prepared(&mut process, || Ok(()))?;
     supervisor.resume(&mut process, || Ok(()))?;
     let mount = Mount::new(mount_point, options)?;
+    supervisor.has_lost_syncfs = mount.sync_block.is_some();
     supervisor.serve(&mut process, &mount)?;
-    if let Some(Err(error)) = Connection::open(mount.device_number).map(|it| it.start_guard(settings)) {
+    if let Some(Err(error)) =
+        Connection::open(mount.device_number).map(|it| it.start_guard(settings, &supervisor.slots))
+    {
         tracing::warn!("calls may hang if this mount is killed, as its guard cannot be started: {error}");
     }
     tracing::info!("mounted on {}", path.display());
@@ -99,10 +103,13 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
         .mapped_nodes
         .map(|file| Watchdog::new(file, device.clone(), state.device_number))
         .transpose()?;
+    supervisor.has_lost_syncfs = state.has_lost_syncfs;
     supervisor.followed = Arc::new(FollowedNodes::open(descriptors.followed_nodes)?);
     supervisor.inflater =
         Some(Inflater::start(supervisor.followed.clone(), device.clone(), state.device_number)?);
     let listener = Listener::bind(state.device_number)?;
+    let stand_in = |sent| StandIn::start(SyncBlock::inherit(sent)?, Some(&device));
+    let sync_block = descriptors.sync_block.map(stand_in).transpose()?;
 
     let process = adopt();
     supervisor.serving = process.pidfd.clone();
@@ -111,6 +118,7 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
         device,
         device_number: state.device_number,
         read_ahead: descriptors.read_ahead.map(Into::into),
+        sync_block,
         listener,
         options,
     };
@@ -130,12 +138,14 @@ fn run_until_unmounted(mut supervisor: Supervisor, mut process: Process, mut mou
     supervisor.standby = None;
     let unmounting = begin_unmounting(mount.mounted.take());
     let stopped = supervised.and_then(|()| supervisor.stop(&mut process));
+    let sync_block = mount.sync_block.take();
     // Closing the device fails the requests that the unmount may still be waiting for.
     drop((process, mount, supervisor.watchdog.take(), supervisor.inflater.take()));
     while unmounting.recv_timeout(SIGNAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         supervisor.check_signals();
     }
     stopped?;
+    sync_block.into_iter().for_each(StandIn::retire);
     tracing::info!("unmounted {}", path.display());
     Ok(())
 }
@@ -157,6 +167,7 @@ struct Mount {
     device: Arc<Device>,
     device_number: DeviceNumber,
     read_ahead: Option<ReadAheadSetting>,
+    sync_block: Option<StandIn>,
     listener: Listener,
     options: MountOptions,
 }
@@ -164,7 +175,7 @@ struct Mount {
 impl Mount {
     fn new(mount_point: MountPoint, options: MountOptions) -> Result<Self> {
         let request_bytes = crate::request_bytes(options.max_request_kib);
-        let (device, mounted) = mount_point.mount(options.read_only, request_bytes)?;
+        let (device, mounted, sync_block) = mount_point.mount(options.read_only, request_bytes)?;
         let device_number = mounted.device_number()?;
         let listener = Listener::bind(device_number).context("cannot open the control socket")?;
         Ok(Self {
@@ -172,6 +183,7 @@ impl Mount {
             mounted: Some(mounted),
             device: Arc::new(device),
             device_number,
+            sync_block,
             listener,
             options,
         })
@@ -210,6 +222,7 @@ struct Supervisor {
     is_unmounted: bool,
     /// The old process has been told to hand over. Only a process that serves can save the stores, so a stop waits for one.
     is_handing_over: bool,
+    has_lost_syncfs: bool,
     backoff: Backoff,
     oom_score_adjustment: Option<i32>,
     pid_file: Option<PathBuf>,
@@ -238,6 +251,7 @@ impl Supervisor {
             is_stopping: false,
             is_unmounted: false,
             is_handing_over: false,
+            has_lost_syncfs: false,
             backoff: Backoff::default(),
             oom_score_adjustment: oom_score.and_then(|text| text.trim().parse().ok()),
             pid_file,
@@ -324,8 +338,16 @@ impl Supervisor {
         go_on: impl Fn() -> Result<()>,
     ) -> Result<MountOptions> {
         match self.await_report(process, go_on)? {
-            Report::Prepared { options, settings, proc_id, lists_followed_nodes, .. } => {
+            Report::Prepared {
+                options,
+                settings,
+                proc_id,
+                lists_followed_nodes,
+                attends_to_sync_block,
+                ..
+            } => {
                 process.lists_followed_nodes = lists_followed_nodes;
+                process.attends_to_sync_block = attends_to_sync_block;
                 (process.program.settings, process.proc_id) = (settings, proc_id);
                 Ok(options)
             }
@@ -359,7 +381,7 @@ impl Supervisor {
             pid_file: self.pid_file.as_ref().map(|path| path.as_os_str().as_bytes().into()),
             oom_score_adjustment: self.oom_score_adjustment,
             notify_socket: std::env::var(NOTIFY_VARIABLE).ok(),
-            has_lost_syncfs: false,
+            has_lost_syncfs: self.has_lost_syncfs,
         }
     }
 
@@ -372,7 +394,12 @@ impl Supervisor {
         descriptors.extend(mount.read_ahead.as_ref().map(AsFd::as_fd));
         self.serving = process.pidfd.clone();
         let state = self.serving.is_some().then(|| self.state_of(mount));
-        process.order(Order::Serve { negotiated: mount.device.negotiated(), mount: state }, &descriptors);
+        let is_attended = process.attends_to_sync_block && state.is_some();
+        mount.sync_block.iter().for_each(|it| it.set_attended(is_attended, &mount.device));
+        let sync_block = mount.sync_block.as_ref().filter(|_| is_attended);
+        descriptors.extend(sync_block.map(|it| it.block.as_fd()));
+        let (negotiated, has_sync_block) = (mount.device.negotiated(), sync_block.is_some());
+        process.order(Order::Serve { negotiated, mount: state, has_sync_block }, &descriptors);
         match self.await_report(process, || Ok(()))? {
             Report::Serving {} => {
                 self.backoff.note_serving(Instant::now());
@@ -489,6 +516,7 @@ impl Supervisor {
             followed_nodes: self.followed.as_fd(),
             mapped_nodes: self.watchdog.as_ref().map(Watchdog::file),
             read_ahead: mount.read_ahead.as_ref().map(AsFd::as_fd),
+            sync_block: mount.sync_block.as_ref().map(|it| it.block.as_fd()),
             metrics_socket: old.socket(),
         };
         // If that fails, the earlier standby ends too, since it does not know of these processes.

@@ -97,6 +97,7 @@ pub struct Process {
     pub proc_id: Option<u32>,
     /// From the same report.
     pub lists_followed_nodes: bool,
+    pub attends_to_sync_block: bool,
     /// The file that came with [`Report::Serving`].
     pub mapped_nodes: Option<OwnedFd>,
     /// `None` for a process that was adopted.
@@ -132,6 +133,7 @@ impl Process {
             program,
             proc_id: None,
             lists_followed_nodes: false,
+            attends_to_sync_block: false,
             mapped_nodes: None,
             pidfd: pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).ok().map(Arc::new),
             child: Some(child),
@@ -154,6 +156,7 @@ impl Process {
             program,
             proc_id,
             lists_followed_nodes: false,
+            attends_to_sync_block: true,
             mapped_nodes: None,
             child: None,
             pidfd: Some(Arc::new(pidfd)),

@@ -60,6 +60,9 @@ pub enum Order {
         /// If given, the process outlives this supervisor, and [starts another](super::succession).
         #[serde(default)]
         mount: Option<MountState>,
+        /// The [sync block](crate::fuse::sync_block) comes too, last. Only a process that attends to one gets it.
+        #[serde(default)]
+        has_sync_block: bool,
     },
     /// Finish the calls in flight, report [`Report::HandedOver`] and exit, or else report [`Report::StillServing`].
     HandOver {},
@@ -77,6 +80,9 @@ pub enum Report {
         settings: String,
         /// The process's ID in `/proc`, which may belong to another PID namespace than the supervisor.
         proc_id: Option<u32>,
+        /// False only in release 0.3.0.
+        #[serde(default)]
+        attends_to_sync_block: bool,
         /// The process keeps the list of [followed nodes](crate::fuse::followed_nodes), and heeds the inflations in it.
         #[serde(default)]
         lists_followed_nodes: bool,
@@ -117,8 +123,7 @@ pub struct MountState {
     pub oom_score_adjustment: Option<i32>,
     /// The value of [`NOTIFY_VARIABLE`].
     pub notify_socket: Option<String>,
-    /// A release before 0.3.0 has answered `ENOSYS` to `SYNCFS`, after which the kernel never sends that request again.
-    /// Such a mount is [not taken over](crate::older_releases).
+    /// The mount has the type `fuseblk`, but the kernel sends it no `SYNCFS`. Without a sync block it must not buffer.
     #[serde(default)]
     pub has_lost_syncfs: bool,
 }
