@@ -19,6 +19,8 @@ use crate::{
     TargetId, Version,
 };
 
+/// The longest name of a server, a failure domain or a release.
+pub const MAX_NAME_BYTES: usize = 255;
 /// Heartbeats that take longer than this are queueing, or being lost and sent again.
 pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(30);
 /// How much data one [`Probe`] moves.

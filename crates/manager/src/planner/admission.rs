@@ -8,19 +8,19 @@
 
 use std::collections::BTreeSet;
 
-use catena_types::heartbeat::{Heartbeat, TargetReport};
+use catena_types::heartbeat::{Heartbeat, MAX_NAME_BYTES, TargetReport};
 use catena_types::sabotage::Bug;
 use catena_types::{Moment, TargetId};
 use catena_wire::manager::Response;
 use tracing::{info, warn};
 
+use super::domains;
 use super::fleet::{Report, Server};
 use super::record::{Intent, Key, Record, ServerId, ServerRecord, TargetRecord};
 use super::{Batch, Planner};
 
 pub(super) const MAX_REGISTRATIONS: usize = 4096;
 const MAX_TARGETS_PER_SERVER: usize = 256;
-pub(super) const MAX_NAME_BYTES: usize = 255;
 
 /// The most commit sequences that are saved each second. A small cluster's are then at most a second old, and
 /// a large cluster's cost the store a bounded number of writes.
@@ -157,10 +157,18 @@ impl Planner {
         if holder.is_none_or(|record| record.incarnation != heartbeat.incarnation) {
             info!(server = heartbeat.server, address = %heartbeat.address, "a server has started");
             batch.displaced.insert(id);
+            let arriving = batch.records.values().filter_map(|record| match record {
+                Some(Record::Server(server)) => Some(server),
+                _ => None,
+            });
+            let domain = domains::spelling(
+                &heartbeat,
+                self.fleet.servers.values().map(|it| &it.record).chain(arriving),
+            );
             batch.put(Record::Server(ServerRecord {
                 id,
                 name: heartbeat.server.clone(),
-                domain: heartbeat.domain.clone(),
+                domain,
                 address: heartbeat.address,
                 incarnation: heartbeat.incarnation,
             }));

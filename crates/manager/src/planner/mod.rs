@@ -74,6 +74,7 @@ mod admin;
 mod admission;
 mod departures;
 mod disposal;
+mod domains;
 mod fleet;
 mod invariants;
 mod joins;

@@ -277,7 +277,8 @@ impl TableRebuild {
     }
 
     fn add_server(&mut self, heartbeat: &Heartbeat, backup: &BTreeMap<TargetId, TargetRecord>) {
-        let Heartbeat { server: name, domain, address, .. } = heartbeat.clone();
+        let Heartbeat { server: name, address, .. } = heartbeat.clone();
+        let domain = super::domains::spelling(heartbeat, self.servers.values());
         let unused = || ServerId(self.servers.values().map(|server| server.id.0 + 1).max().unwrap_or(0));
         let id = self.servers.get(&name).map_or_else(unused, |server| server.id);
         let was_granted = heartbeat.applied.is_some();

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_types::Moment;
+use catena_types::heartbeat::MAX_NAME_BYTES;
 
-use super::admission::{MAX_NAME_BYTES, MAX_REGISTRATIONS};
+use super::admission::MAX_REGISTRATIONS;
 
 /// After a longer gap the standby was paused or starved of CPU, so missing heartbeats prove nothing.
 const MAX_GAP: Duration = Duration::from_millis(250);

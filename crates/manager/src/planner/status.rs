@@ -342,6 +342,7 @@ impl Planner {
         }
         warnings.extend(self.repair_room_warning());
         warnings.extend(self.shared_domain_warning());
+        warnings.extend(super::domains::warnings(self.fleet.servers.values().map(|server| &server.record)));
         warnings.extend(self.faulty_parts().map(|part| format!("Faulty: {}: {}.", part.name, part.reason)));
         if self.fleet.are_evictions_postponed()
             && !self.fleet.servers.values().any(|server| self.fleet.answers(server))

@@ -13,14 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use catena_types::heartbeat::Heartbeat;
+use catena_types::heartbeat::{Heartbeat, MAX_NAME_BYTES};
 use catena_types::{FormatLevel, Moment, Release};
 use catena_wire::manager::{Response, ServiceKind};
 use catena_wire::upgrade::{
     NodeKind, NodeRelease, RELEASE_REPORT_LIFETIME, ReleaseReport, Releases, Reporter,
 };
 
-use super::admission::MAX_NAME_BYTES;
 use super::fleet::Server;
 use super::record::Record;
 use super::{Batch, Planner};

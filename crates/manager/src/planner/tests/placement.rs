@@ -103,6 +103,26 @@ fn a_cluster_forms_once_it_has_enough_domains_and_arrivals_have_settled() {
 }
 
 #[test]
+fn the_spellings_of_one_rack_are_one_failure_domain() {
+    let mut cluster = Cluster::empty(Settings::default());
+    for domain in ["rack-1", "rack-1 ", "Rack-1"] {
+        cluster.add(domain, 1);
+    }
+    cluster.run(seconds(10));
+    assert!(cluster.status().warnings[0].contains("and 1 are up"));
+    for domain in ["rack-2", "rack-3", "RACK_01"] {
+        cluster.add(domain, 1);
+    }
+    cluster.until_replicated(seconds(20));
+    cluster.restart(2);
+    cluster.until_replicated(seconds(20));
+    for chain in cluster.chains() {
+        let members = cluster.members(chain.id);
+        assert!(members.contains(&3) && members.contains(&4), "{members:?}");
+    }
+}
+
+#[test]
 fn a_single_copy_needs_no_heirs() {
     let mut cluster = Cluster::with(1, 2, Settings { copies: 1, min_copies: 1, ..Settings::default() });
     cluster.restart(0);
