@@ -221,7 +221,7 @@ def test_no_thread_of_the_package_takes_sigterm(lab: Lab) -> None:
 
 @pytest.mark.parametrize("sync", [False, True])
 def test_only_durable_writes_survive_once_native_code_has_restored_the_default(lab: Lab, sync: bool) -> None:
-    """Pins a limit: Linux tells no library that a signal's action has changed. A local file's buffer is lost alike."""
+    """Pins a limit: Linux tells no library that a signal's action has changed."""
     program = f"""
         import catena, faulthandler, signal
         faulthandler.register(signal.SIGTERM)

@@ -1,4 +1,4 @@
-"""A setting that is almost certainly a slip is read as meant, refused with its cause, or named by the status."""
+"""A setting that is almost certainly a slip is read as meant, refused, or named by the status."""
 
 from harness import Lab, eventually, expect, read_file, wait_until, write_file
 
