@@ -85,6 +85,7 @@ pub struct Drive {
     id: TargetId,
     commit_sequence_at_open: u64,
     continuity_token: u64,
+    had_bare_crcs: bool,
 }
 
 impl Drive {
@@ -159,8 +160,12 @@ impl Drive {
             engine.preallocate_beside_log()?;
         }
         engine.measure()?;
+        let is_compared = engine.directory.format_level().allows(Feature::ComparedCopies);
+        let had_bare_crcs =
+            !is_compared && !engine.index.known_pages.is_partial && engine.index.has_bare_crcs()?;
         let engine = Arc::new(engine);
         Ok(Self {
+            had_bare_crcs,
             commit_sequence_at_open: engine.commit_sequence(),
             continuity_token: engine.directory.continuity_token()? ^ token,
             _maintenance: Maintenance::start(engine.clone())?,
@@ -342,6 +347,12 @@ impl Drive {
     /// Whether it stopped because its index is damaged, so that [`Self::reformat`] is needed.
     pub fn is_damaged(&self) -> bool {
         matches!(self.engine.health(), Err(Error::Damaged(_)))
+    }
+
+    /// Whether it was opened with a block that has a CRC and no hash, and so may hide a write that the device has lost.
+    /// False from [`Feature::ComparedCopies`] on, and for a salvaged drive.
+    pub fn had_bare_crcs(&self) -> bool {
+        self.had_bare_crcs
     }
 
     /// Whether it was opened without some pages of its index. See [`Options::salvage`].

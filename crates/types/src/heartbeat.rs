@@ -202,6 +202,9 @@ pub struct TargetReport {
     pub uncommitted: Option<Vec<(ChainId, Version)>>,
     /// Sent with `age`: the [settled](crate::Settling) age that the drive had saved when it was opened.
     pub settled_age: Option<crate::DriveAge>,
+    /// It was opened with a block that has a CRC and no hash. See [`crate::Feature::ComparedCopies`].
+    #[serde(default)]
+    pub had_bare_crcs: bool,
 }
 
 /// The file system that holds a drive. A lab's drives share one.

@@ -82,6 +82,8 @@ pub enum Feature {
     SessionAddresses,
     /// Meta stores which files are incomplete in each snapshot, so that a new leader can still name them.
     SnapshotOmissions,
+    /// Finalising has compared the copies by their hashes if any block had only a CRC, so drives need not look for one.
+    ComparedCopies,
     /// A chain's members serve on each other's promises while no manager answers, and hosts extend their leases through
     /// storage servers while no meta server does. An earlier manager or meta server would take silent nodes to have stopped.
     LeasesThroughOutages,
@@ -115,6 +117,7 @@ impl Feature {
             Self::LostListsRequired | Self::DatedFormerHolders | Self::StoredClaims => FormatLevel(6),
             Self::LockedMappings | Self::MovedChunks => FormatLevel(6),
             Self::SessionAddresses | Self::SnapshotOmissions => FormatLevel(7),
+            Self::ComparedCopies => FormatLevel(7),
             Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(7),
             Self::ShortAppends | Self::RequestsForManyChains | Self::NextGroups => FormatLevel(7),
         }

@@ -118,6 +118,9 @@ pub struct Releases {
     pub format_level: FormatLevel,
     /// A host that runs several releases is listed once for each.
     pub nodes: Vec<NodeRelease>,
+    /// Some drive was opened with a block that has a CRC and no hash, so finalising must first compare the copies.
+    #[serde(default)]
+    pub has_bare_crcs: bool,
 }
 
 impl Releases {

@@ -139,6 +139,7 @@ pub(super) struct Report {
     pub has_lost_blocks: bool,
     pub lost_chains: Vec<ChainId>,
     pub has_damaged_index: bool,
+    pub had_bare_crcs: bool,
     pub damaged_chains: Vec<(ChainId, ChainId)>,
     pub read_back: Vec<ChainId>,
     pub warning: Option<String>,
@@ -165,6 +166,7 @@ impl Report {
         self.has_lost_blocks = report.has_lost_blocks;
         self.lost_chains.clone_from(&report.lost_chains);
         self.has_damaged_index |= report.has_damaged_index;
+        self.had_bare_crcs = report.had_bare_crcs;
         self.damaged_chains.clone_from(&report.damaged_chains);
         self.read_back.clone_from(&report.read_back);
         self.warning.clone_from(&report.warning);

@@ -162,7 +162,8 @@ impl Planner {
         let storage = members.map(|server| self.storage_release(server));
         let mut nodes: Vec<_> = self.reported().chain(storage).chain(self.unheard()).collect();
         nodes.sort_by_key(|node| node.kind);
-        Releases { format_level: self.upgrade.level, nodes }
+        let has_bare_crcs = self.fleet.targets.values().any(|target| target.report.had_bare_crcs);
+        Releases { format_level: self.upgrade.level, nodes, has_bare_crcs }
     }
 
     /// Whether the server is up, or has a drive that is expected back.

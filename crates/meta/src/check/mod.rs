@@ -106,6 +106,8 @@ pub struct Report {
     pub inodes: u64,
     pub chunks: u64,
     pub copies: u64,
+    /// Those whose blocks still have CRCs, and so cannot be compared by their hashes.
+    pub copies_with_crcs: u64,
     pub findings: Vec<Finding>,
     /// Chains that did not answer, and why. Nothing is known of their chunks.
     pub unchecked: BTreeMap<ChainId, String>,
@@ -232,6 +234,7 @@ impl Check<'_> {
         for (chain, scan, in_doubt, [unnamed, lost, short], outcome) in scans {
             results.report.chunks += scan.chunks;
             results.report.copies += scan.copies;
+            results.report.copies_with_crcs += scan.copies_with_crcs;
             results.report.unchecked.extend(outcome.err().map(|error| (chain, error.to_string())));
             scan.flaws
                 .into_iter()

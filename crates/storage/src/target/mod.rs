@@ -280,6 +280,7 @@ impl Target {
             is_draining: self.lineage_guard.is_draining().filter(|_| with_chains),
             was_granted: Some(self.was_granted.load(Relaxed)),
             age: (with_chains || !self.was_granted.load(Relaxed)).then(|| self.lineage_guard.age()),
+            had_bare_crcs: self.drive.had_bare_crcs(),
             settled_age: (with_chains || !self.was_granted.load(Relaxed))
                 .then(|| self.lineage_guard.settled_at_open.clone()),
         }

@@ -135,6 +135,7 @@ impl Bay {
             uncommitted: None,
             lost_chains: drive.lost().map(|(chain, _)| chain).collect(),
             has_damaged_index: false,
+            had_bare_crcs: false,
             damaged_chains: Vec::new(),
             read_back: Vec::new(),
             warning: None,
