@@ -9,7 +9,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
-| [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
 | [`splice` ended early after another host's truncate had returned](splice-ended-early-after-a-truncate.md) | wrong answer |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
@@ -34,12 +33,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
 | [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
 | [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
 | [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
-| [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
 | [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
 | [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
@@ -86,11 +83,13 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
+| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [`syncfs` succeeded and saved nothing](syncfs-saves-nothing.md) | lost data |
 | [An append on a cut-off host took the inflated size for its position](append-took-the-inflated-size.md) | wrong answer |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
 | [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
 | [A mapping can stay stale on a host whose mount is frozen or dead](mapping-stays-stale-on-a-cut-off-host.md) | wrong answer |
+| [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
 | [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
 | [An append through a reused io_uring entry can be refused](ring-append-was-refused.md) | broken promise |
@@ -180,6 +179,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Lowering a size without the inode lock could raise it unrecorded](lowering-without-the-lock-could-raise-the-size.md) | lost data |
 | [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |
 | [The members that noticed a lost write were evicted](member-that-noticed-a-lost-write-was-evicted.md) | lost data |
+| [A mistyped address of etcd became a local directory](mistyped-etcd-address-became-a-directory.md) | lost data |
 | [A move left both of a chain's copies on one server](move-left-both-copies-on-one-server.md) | lost data |
 | [A neighbour's lock lets a program that has lost its own lock truncate the file](neighbours-lock-admits-a-late-truncate.md) | lost data |
 | [A change of manager after a power cut let meta serve an old copy of etcd](new-manager-ends-metas-wait-for-witnesses.md) | lost data |
@@ -239,6 +239,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An append during a mount's upgrade replaced another host's record](size-raised-after-the-handover.md) | lost data |
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
 | [A snapshot omitted dropped writes without saying so](snapshot-omits-dropped-writes.md) | lost data |
+| [Three spellings of one rack counted as three failure domains](spellings-of-a-rack-counted-as-three.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
 | [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [A meta standby that outlived a power cut served an old copy of etcd](standby-served-an-old-copy-of-etcd.md) | lost data |
@@ -275,6 +276,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A slice of a file that was sized first changed neither `mtime` nor `ctime`](buffered-slice-leaves-the-times-unchanged.md) | wrong answer |
 | [A busy host said that a lock was held after its last close](busy-host-kept-a-closed-lock.md) | wrong answer |
 | [Bytes that `pread` had just returned lay past the end of the file](bytes-just-read-lay-past-the-end.md) | wrong answer |
+| [Python: `cat_ranges` gave compressed bytes with older versions of fsspec](cat-ranges-gave-compressed-bytes.md) | wrong answer |
 | [Another host's `chmod` removed a bind mount that covered the file](chmod-removed-a-bind-mount.md) | wrong answer |
 | [A host's record that a chunk is not in doubt outlives a restore](cleared-chain-outlives-a-restore.md) | wrong answer |
 | [After `catena accept --all`, a closed file that lacks bytes can be renamed with no error](closed-file-with-lost-bytes-can-be-published.md) | wrong answer |
@@ -287,6 +289,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead host's overwrite changes a file, but not its times](dead-hosts-overwrite-keeps-the-old-times.md) | wrong answer |
 | [A drive that was restored twice passed as proven, and served old data](drive-restored-twice-passed-as-proven.md) | wrong answer |
 | [A drive that has lost writes, but kept its side files, vouches for those writes](drive-vouches-for-writes-that-it-lost.md) | wrong answer |
+| [A scan went on in an etcd that had gone back, and two other wrong assumptions about etcd](etcd-was-misread-in-three-ways.md) | wrong answer |
 | [A failed write past the end of a file can appear after a `stat` has missed it](failed-extension-appears-after-a-stat.md) | wrong answer |
 | [A long append that fails can leave its first bytes in the log](failed-long-append-leaves-its-first-bytes.md) | wrong answer |
 | [After `catena abandon` or a restore, a file with missing chunks can be renamed with no error](file-with-missing-chunks-can-be-published.md) | wrong answer |
@@ -319,6 +322,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Calls that the kernel split tore chunks and interleaved appends](long-calls-are-split.md) | wrong answer |
 | [A read of over 16 MiB ended inside a record](long-python-read-ended-inside-a-record.md) | wrong answer |
 | [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
+| [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [`lseek` to the end could give the inflated size](lseek-gave-the-inflated-size.md) | wrong answer |
 | [`tar --sparse` archived zeros for a file that was filled through a mapping](mapped-file-showed-no-blocks.md) | wrong answer |
 | [A mapping can show bytes that its own host's `read` has already seen changed, while that change is stalled](mapping-lags-behind-a-punch-in-progress.md) | wrong answer |

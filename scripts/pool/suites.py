@@ -143,6 +143,7 @@ def python() -> Iterator[Job]:
     yield Job("python", "lints and types", ["scripts/lint-python", PYTHON])
     for file in sorted(Path("python/tests").glob("test_*.py")):
         yield Job("python", file.name, [PYTHON, "-m", "pytest", "-rfEs", str(file)])
+    yield Job("python", "the oldest fsspec", ["scripts/test-oldest-fsspec", PYTHON])
     beside_mounts = f"--python {shlex.quote(PYTHON)} --seed 1"
     yield harness(
         "python", "chaos", f"{beside_mounts} --seconds 30 --gibps 0.02 --ignore-stalls --no-partial", {}
