@@ -40,6 +40,21 @@ Lints still run inside the build of the tests, which [saves a second pass](test-
 A dead function, a broken link in the documentation and two of clippy's lints, each planted in a small crate, left the build passing and failed that job.
 We first meant to build again without lints after a failure. Cargo would then have taken those crates for finished, and the next run would have hidden the lint.
 
+## The safeguard that tests switch off
+
+Sixty regression cases froze every storage server, and had meta [commit without its witnesses](named-witnesses.md). That a case passes without the flag proves little, because a call that waits for meta may no longer provoke the bug.
+So we built a meta that logs each commit which only the flag lets through, and ran all sixty, and then those with no such commit again. 37 cases never had one, and now run with production's settings.
+
+| Cases that keep the flag | Why |
+|---|---|
+| Four in `test_mount_hangs.py` that kill a mount during a raise, and one in `test_mapped_stores.py` about a truncate and a `stat` | Another host's truncate must commit while a page read is stalled |
+| Four in `test_stale_kernel_state.py`, and two in `test_stalled_calls.py` | A slice or an append must be ordered, or its size published, while the drives are away |
+| Four in `test_write_guarantees.py`, one in `test_paused_mappers.py`, and two in `test_mapped_stores.py` about a held write-back | Meta commits while the write is stalled, for a new session, a recall or a write-back, and the test is about what follows |
+| Two in `test_client_stalls.py` | They separate the wait for a chain from the wait for witnesses. A third case runs without the flag |
+| Three in `test_mount_hangs.py` about other files' calls | They had no such commit, but their verdict needs meta's answer during the freeze, which one commit in the background would hold up |
+
+Cutting the mounts off from the servers is no substitute for a freeze, because meta then relays their reads and writes. Meta's relay and its calls to witnesses use the same port, so a packet filter cannot stop only the first.
+
 ## Costs
 
 Costs were recorded only by a run with a special flag, so 84 of 120 regression files had none. Their tests started last, with two cores each.

@@ -46,7 +46,6 @@ def opened(path):
     return os.open(path, os.O_RDWR | os.O_CREAT)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_copy_into_part_of_a_page_keeps_the_stores_to_the_rest(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -112,7 +111,6 @@ def test_a_sync_or_a_close_saves_the_stores_that_were_made_through_an_alias(lab)
 
 
 @pytest.mark.parametrize("write_back", ["waiting", "answered"])
-@pytest.mark.skip_silent_witnesses
 def test_a_write_back_that_dies_in_a_crash_fails_the_rename(lab, write_back):
     lab.up()
     here, there = lab.paths("array.new")
@@ -345,7 +343,6 @@ def test_a_file_lease_can_be_taken_right_after_a_write_back(lab):
         fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_an_msync_that_sigterm_cuts_short_does_not_give_eintr(lab):
     lab.up()
     write_file(lab.path(0, "file"), b"old")
@@ -816,7 +813,6 @@ def read_slowly_into_a_mapping(lab, meanwhile, caller="visible", may_be_refused=
     expect(read_file(lab.path(1, "array")) == data, "the bytes that were read are gone")
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_read_into_a_mapping_survives_a_look_at_the_file(lab):
     lab.up()
     here, there = lab.paths("array")
@@ -825,20 +821,17 @@ def test_a_read_into_a_mapping_survives_a_look_at_the_file(lab):
 
 @pytest.mark.parametrize("seconds", [1, 7])
 @pytest.mark.parametrize("caller", ["visible", "asynchronous"])
-@pytest.mark.skip_silent_witnesses
 def test_a_read_into_a_mapping_survives_another_hosts_read_of_the_file(lab, caller, seconds):
     start_for(lab, caller)
     read_slowly_into_a_mapping(lab, lambda: read_file(lab.path(1, "array"), 0, 1), caller, True, seconds)
 
 
 @pytest.mark.parametrize("caller", ["visible", "asynchronous"])
-@pytest.mark.skip_silent_witnesses
 def test_a_read_into_a_mapping_survives_a_second_mapping_of_the_file(lab, caller):
     start_for(lab, caller)
     read_slowly_into_a_mapping(lab, lambda: Mapping(opened(lab.path(0, "array")), PAGE), caller, True)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_read_into_a_mapping_survives_although_its_caller_has_mapped_a_file_with_a_long_path(lab):
     lab.up()
     os.chdir(lab.scratch)
@@ -878,7 +871,6 @@ STALLED_CALLERS = [
 
 
 @pytest.mark.parametrize("caller", STALLED_CALLERS)
-@pytest.mark.skip_silent_witnesses
 def test_a_stalled_read_outlasts_the_drop_of_another_file(lab, caller):
     start_for(lab, caller)
     write_file(lab.path(1, "source"), b"s" * MIB)
@@ -917,7 +909,6 @@ def test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held(
 
 
 @pytest.mark.parametrize("caller", ["visible", "asynchronous"])
-@pytest.mark.skip_silent_witnesses
 def test_a_short_stalled_read_outlasts_an_msync_of_another_file(lab, caller):
     start_for(lab, caller)
     write_file(lab.path(1, "source"), b"s" * PAGE)
@@ -955,7 +946,6 @@ def expect_the_bytes_or_an_error(lab, array):
 
 
 @pytest.mark.parametrize("stored, loaded", [(0, 0), (0, MIB), (MIB // 2, 0)])
-@pytest.mark.skip_silent_witnesses
 def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence(lab, stored, loaded):
     skip_before_linux_6_16()
     array = read_another_file_system_into_a_mapping(lab, lambda _, array: array.store(0, b"m" * stored))
@@ -964,7 +954,6 @@ def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_sile
     expect_the_bytes_or_an_error(lab, array)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_an_upgrade(lab):
     skip_before_linux_6_16()
     array = read_another_file_system_into_a_mapping(lab)
@@ -973,7 +962,6 @@ def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_sile
 
 
 @pytest.mark.parametrize("hole", [PAGE, MIB])
-@pytest.mark.skip_silent_witnesses
 def test_a_direct_read_of_another_file_system_into_a_punched_file_is_not_lost_in_silence(lab, hole):
     def punch(target, _):
         checked(libc.fallocate(target, PUNCH_AND_KEEP_SIZE, 0, hole))
@@ -982,7 +970,6 @@ def test_a_direct_read_of_another_file_system_into_a_punched_file_is_not_lost_in
     expect_the_bytes_or_an_error(lab, read_another_file_system_into_a_mapping(lab, punch))
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_lease_in_another_file_system_hides_no_loss_of_a_read(lab: Lab) -> None:
     def lease_the_same_inode_number(*_: object) -> None:
         fcntl.fcntl(os.open(lab.path(2, "array"), os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_RDLCK)
@@ -993,7 +980,6 @@ def test_a_lease_in_another_file_system_hides_no_loss_of_a_read(lab: Lab) -> Non
     )
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_slow_search_for_leases_hides_no_loss_of_a_read(lab: Lab) -> None:
     def answer_late() -> None:
         with open(lab.scratch / "locks", "wb"):
@@ -1010,7 +996,6 @@ def test_a_slow_search_for_leases_hides_no_loss_of_a_read(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize("before", [bytes(MIB), b"m" * MIB], ids=["unchanged", "modified"])
-@pytest.mark.skip_silent_witnesses
 def test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_second_mmap(lab, before):
     array = read_another_file_system_into_a_mapping(lab, lambda _, array: array.store(0, before))
     expect(array.load(0, MIB) == before, "the kernel has spared the pinned pages")
@@ -1186,7 +1171,6 @@ def test_an_asynchronous_read_that_is_pinning_a_mapping_during_a_drop_is_not_los
     expect_the_bytes_or_an_error(lab, array if read.outcome() == size else None)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_bytes_that_were_read_into_a_dropped_page_replace_no_later_write(lab):
     skip_before_linux_6_16()
     array = read_another_file_system_into_a_mapping(lab)
@@ -1289,7 +1273,6 @@ def test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole(lab):
 
 
 @pytest.mark.parametrize("modified", [1, 2000])
-@pytest.mark.skip_silent_witnesses
 def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab, modified):
     last, size = modified * PAGE, (modified + 1) * PAGE
     lab.up(mounts=3)

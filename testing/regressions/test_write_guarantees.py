@@ -245,7 +245,6 @@ def test_a_mount_without_syncfs_buffers_no_change(lab, call):
     expect(found == expected, f"the file has {found}")
 
 
-@pytest.mark.skip_silent_witnesses
 def test_an_operator_may_buffer_without_syncfs_and_is_told_what_that_gives_up(lab):
     lab.up("--syncfs=false", "--flag=mount=--buffer-without-syncfs")
     descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
@@ -476,7 +475,6 @@ def test_a_hole_that_was_punched_after_a_write_across_the_end_outlives_a_crash(l
     expect(found == bytes(50_000), f"the hole has {summary(found)}")
 
 
-@pytest.mark.skip_silent_witnesses
 def test_an_append_does_not_take_effect_after_its_error(lab):
     lab.up()
     logs = [os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND | os.O_SYNC) for path in lab.paths("log")]
