@@ -17,6 +17,7 @@ from harness import (
     Killed,
     Lab,
     Mapping,
+    attempt,
     calls_in_progress,
     checked,
     eventually,
@@ -30,10 +31,11 @@ from harness import (
     write_file,
 )
 from harness.workers import Worker, is_paused
+from test_short_of_resources import STACK_BYTES, refuse_threads
 
 OLD, NEW = b"old", b"new"
 LAST = 2000 * PAGE
-MADV_RANDOM, PUNCH_HOLE = 1, 3
+MADV_RANDOM, MADV_POPULATE_READ, PUNCH_HOLE = 1, 22, 3
 PTRACE_CONT, PTRACE_SEIZE, WAIT_FOR_ALL = 7, 0x4206, 0x40000000
 
 
@@ -159,12 +161,10 @@ def test_a_paused_process_can_be_killed(lab: Lab) -> None:
 def test_a_pause_lasts_from_a_crash_until_the_successor_has_let_the_pages_go(lab: Lab) -> None:
     lab.up()
     mapper = behind_modified_pages(lab)
-    lab.do("cut", "mount-0")
-    lab.do("crash", "mount-0")
-    write_file(lab.path(1, "array"), NEW, LAST // 2 + 8)
+    overwrite_behind_a_frozen_mount(lab)
     found = mapper.ask(seconds=1)
     expect(found is HUNG, f"after another host's synced write, a load gives {found!r}")
-    lab.do("heal", "mount-0")
+    lab.crash("mount-0")
     expect_to_go_on(mapper)
 
 
@@ -176,6 +176,63 @@ def test_a_process_whose_mappings_cannot_be_read_is_paused_too(lab: Lab) -> None
     lab.run("mount", "--bind", lab.scratch / "maps", f"/proc/{mapper.pid}/maps")
     overwrite_behind_a_frozen_mount(lab)
     expect_to_wait_until_the_thaw(lab, mapper)
+
+
+def test_a_writable_mapping_gives_no_old_bytes_while_one_thread_drops_its_pages(lab: Lab) -> None:
+    def prepare() -> Callable[[], bytes]:
+        file = os.open(here, os.O_RDWR)
+        mappings = [Mapping(file, size) for _ in range(3072)]
+        for mapping in mappings:
+            mapping.advise(MADV_POPULATE_READ)
+        return lambda: mappings[-1].try_load(size - len(OLD), len(OLD))
+
+    lab.up()
+    (here, there), size = lab.paths("tokens"), 64 * MIB
+    write_file(there, OLD, size - len(OLD))
+    mapper = Worker(prepare, seconds=200)
+    lab.do("cut", "mount-0")
+    write_file(there, NEW, size - len(OLD))
+    expect(mapper.ask(seconds=1) != OLD, "a load gives the old bytes after another host's synced write")
+
+
+@pytest.mark.parametrize("has_threads", [True, False])
+def test_a_cut_off_host_gives_no_old_bytes_while_the_kernel_holds_its_drops_up(
+    lab: Lab, has_threads: bool
+) -> None:
+    """A truncate that waits for meta stops a file's write-backs, and so keeps the thread of its drop."""
+    held_up, others = ([f"{kind}-{number}" for number in range(8)] for kind in ("held-up", "other"))
+    loaded = held_up if has_threads else others
+
+    def prepare() -> Callable[[str], object]:
+        files = {name: os.open(lab.path(0, name), os.O_RDWR) for name in held_up + others}
+        mappings = {name: Mapping(file, 2 * PAGE) for name, file in files.items()}
+        assert {mapping.load(PAGE, len(OLD)) for mapping in mappings.values()} == {OLD}
+        for name in held_up:
+            mappings[name].store(0, b"x")
+        calls = {
+            "truncate": lambda: [
+                in_thread(os.ftruncate, files[name], 3 * PAGE).settle(0.05).pid for name in held_up
+            ],
+            "load": lambda: [
+                attempt(mappings[name].try_load, PAGE, len(OLD), seconds=0.1) for name in loaded
+            ],
+        }
+        return lambda name: calls[name]()
+
+    lab.up()
+    lab.kill("mount-0")
+    lab.do("start", "mount-0", environment={"RUST_MIN_STACK": str(STACK_BYTES)})
+    for name in held_up + others:
+        write_file(lab.path(1, name), OLD, PAGE)
+    mapper = Worker(prepare)
+    lab.do("cut", "mount-0")
+    mapper.ask("truncate")
+    if not has_threads:
+        in_thread(refuse_threads, lab.pid("mount-0"))
+    for name in loaded:
+        write_file(lab.path(1, name), NEW, PAGE)
+    found = mapper.ask("load", seconds=2)
+    expect(found is HUNG or OLD not in found, f"after another host's synced writes, loads give {found}")
 
 
 def store_before_the_discard(lab: Lab, call: str) -> tuple[Worker, Callable[[], None]]:
