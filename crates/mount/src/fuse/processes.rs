@@ -83,17 +83,15 @@ pub fn handles_of(thread: u32, inode: u64) -> io::Result<Vec<u64>> {
 
 /// The inodes that the thread has mapped shared, or could map for writing. Call it only in an inspection.
 pub fn mappable_files(thread: u32) -> io::Result<HashSet<u64>> {
-    let is_writable = |&(descriptor, _): &(u32, u64)| is_writable(thread, descriptor);
+    let is_writable = |(descriptor, _): &(u32, u64)| {
+        let link = std::fs::symlink_metadata(format!("/proc/{thread}/fd/{descriptor}"));
+        link.is_ok_and(|link| link.mode() & libc::S_IWUSR != 0)
+    };
     // A file that is mapped and closed meanwhile shows in one of the two, in this order.
     let mut files =
         HashSet::from_iter(descriptors_of(thread)?.into_iter().filter(is_writable).map(|it| it.1));
     files.extend(CallerMemory::new(thread).shared_mappings(own_mount::number()?).ok_or(ErrorKind::NotFound)?);
     Ok(files)
-}
-
-pub(super) fn is_writable(thread: u32, descriptor: u32) -> bool {
-    let link = std::fs::symlink_metadata(format!("/proc/{thread}/fd/{descriptor}"));
-    link.is_ok_and(|link| link.mode() & libc::S_IWUSR != 0)
 }
 
 /// Each of the thread's descriptors on this mount, with its inode.

@@ -4,7 +4,7 @@
 //! look at the processes. One whose look is blocked counts as found until that look ends, if it can see the mount.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,7 +16,7 @@ use crate::fuse::caller::is_runnable;
 use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::own_calls::this_thread;
 use crate::fuse::thread_state::is_shortage;
-use crate::fuse::{DeviceNumber, processes};
+use crate::fuse::{DeviceNumber, open_proc, processes};
 
 /// A look that sleeps after this long is taken for blocked.
 const MAX_LOOK_TIME: Duration = Duration::from_millis(100);
@@ -27,11 +27,11 @@ const MAX_ATTEMPTS: usize = 10;
 /// one thread.
 static LOOKS: Mutex<BTreeMap<u32, (u32, Instant)>> = Mutex::new(BTreeMap::new());
 
-/// Whom to pause. A descriptor counts as well as a mapping: it is enough for `sendfile`, and may be about to be mapped.
+/// Whom to pause.
 pub enum Users {
-    /// The processes that have one of these inodes mapped or open.
+    /// The processes that have one of these inodes mapped or open. A descriptor is enough for `sendfile`.
     Readers(HashSet<u64>),
-    /// The processes that have a shared mapping of this inode, or have it open for writing.
+    /// The processes that have a shared mapping of this inode. An `mmap` that begins later drops the pages first.
     Writers(u64),
     /// The processes that map any file, or have one of these inodes open.
     AllMappers(HashSet<u64>),
@@ -140,12 +140,16 @@ impl Shared {
 
     /// A file that is mapped and closed meanwhile shows in one of the two looks, in this order.
     fn is_using(&self, thread: u32) -> io::Result<bool> {
-        let is_open = |(descriptor, inode)| match &self.users {
-            Users::Readers(inodes) | Users::AllMappers(inodes) => inodes.contains(&inode),
-            Users::Writers(wanted) => inode == *wanted && processes::is_writable(thread, descriptor),
-        };
-        if processes::descriptors_on(thread, self.device)?.into_iter().any(is_open) {
-            return Ok(true);
+        let mut open = processes::descriptors_on(thread, self.device)?.into_iter().map(|(_, inode)| inode);
+        match &self.users {
+            Users::Readers(inodes) | Users::AllMappers(inodes) if open.any(|it| inodes.contains(&it)) => {
+                return Ok(true);
+            }
+            // Unlike `maps` since Linux 6.17, this file waits for an `mmap` that is under way.
+            Users::Writers(wanted) if open.any(|it| it == *wanted) => {
+                _ = open_proc(thread, "cmdline")?.read(&mut [0])?
+            }
+            _ => {}
         }
         let is_mapped = |inode, is_shared| match &self.users {
             Users::Readers(inodes) => inodes.contains(&inode),
