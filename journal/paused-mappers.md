@@ -51,6 +51,7 @@ The first three were built in a review, on Linux 7.3.
 
 - Earlier entries called the discarded store the kernel's fault. But ext4 and tmpfs each lost none of 143,000 stores in the same race.
 - A punch or a copy was at first taken for unfinished if its caller was not seen to return within 5 ms. That would pause programs on a busy host with no race. The mount now asks for the inode lock, and pauses only if it finds that taken.
+- A pause for a punch at first included every process that had the file open for writing, in case it was just mapping it. But such a process can hold a lease that the page read needs. The search now waits for its `mmap` instead.
 - The test of the discarded store was thought to need a lucky schedule. The kernel discards in order, so holding up the read of the first page forces the race on a later one.
 
 ## Costs and limits

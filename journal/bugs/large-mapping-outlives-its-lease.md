@@ -18,4 +18,4 @@ Meta could instead wait for as long as the host has said that its drop may take.
 
 **Cost.** A drop of a mapped file of over 8 MiB starts threads.
 
-**Test.** `test_a_cut_off_hosts_pages_are_gone_with_its_lease_however_often_they_are_mapped` in `testing/regressions/test_stale_mappings.py`.
+**Test.** `test_a_cut_off_hosts_pages_are_gone_with_its_lease_however_often_they_are_mapped` in `testing/regressions/test_stale_mappings.py`, and `test_a_writable_mapping_gives_no_old_bytes_while_one_thread_drops_its_pages` in `test_paused_mappers.py`.

@@ -19,5 +19,6 @@ So the users of a file whose drop is late are now [paused](../paused-mappers.md)
 
 **Cost.** Ten idle threads in the serving process, and four in the supervisor.
 
-**Test.** `test_a_busy_mapping_is_dropped_although_its_cut_off_mount_can_start_no_thread` in `testing/regressions/test_busy_mapping_without_threads.py`,
+**Test.** `test_a_cut_off_host_gives_no_old_bytes_while_the_kernel_holds_its_drops_up` in `testing/regressions/test_paused_mappers.py` forces it. There are also
+`test_a_busy_mapping_is_dropped_although_its_cut_off_mount_can_start_no_thread` in `testing/regressions/test_busy_mapping_without_threads.py`,
 and `test_a_cut_off_hosts_pages_are_gone_although_its_mount_can_start_no_thread` in `testing/regressions/test_short_of_resources.py`.
