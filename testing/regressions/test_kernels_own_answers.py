@@ -64,7 +64,6 @@ def test_the_limit_on_file_sizes_does_not_cut_an_append_to_a_log_that_another_ho
     expect(outcome == len(record), f"an append of {len(record)} bytes to the empty log gives {outcome!r}")
 
 
-@known_issue("size-limit-uses-the-remembered-size")
 def test_fionread_does_not_count_bytes_that_another_host_has_truncated(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")

@@ -4,7 +4,7 @@ import os
 import signal
 
 import pytest
-from harness import PAGE, Lab, expect, freeze, in_thread, known_issue, summary
+from harness import PAGE, Lab, expect, freeze, in_thread, summary
 from harness.reads import Reader
 
 
@@ -13,7 +13,7 @@ from harness.reads import Reader
     [
         *((way, 2, False) for way in ("pread", "sendfile", "fstat", "lseek")),
         *((way, 0, False) for way in ("pread", "fstat")),
-        pytest.param("sendfile", 2, True, marks=known_issue("growth-seen-on-one-host-is-missed-on-another")),
+        ("sendfile", 2, True),
     ],
 )
 def test_a_record_that_one_host_has_read_is_inside_the_file_on_another(

@@ -564,6 +564,14 @@ mod tests {
     }
 
     #[test]
+    fn a_reply_that_a_recall_overtook_still_tells_of_a_follower() {
+        let mut state = new_state();
+        state.serial = Serial(6);
+        apply_info(&mut state, InodeInfo { is_followed: true, ..info(5, 0, None) });
+        assert!(state.must_announce(u64::MAX));
+    }
+
+    #[test]
     fn a_grant_from_before_the_last_join_grants_nothing() {
         assert!(!new_state().apply_info(&info(5, 0, Some(LeaseMode::Cached)), Moment::now(), Serial(6)));
     }

@@ -387,17 +387,16 @@ impl LeaseHolder for Core {
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
             Notice::QueryLocks { serial, .. } => _ = core.confirm_locks(&inode, serial),
             Notice::QueryOpens { serial, purpose, .. } => core.report_opens(&inode, serial, purpose),
-            Notice::SizeChanged { serial, buffered_size, .. } => {
-                core.answer_size_notice(&inode, serial, buffered_size)
+            Notice::SizeChanged { serial, buffered_size, was_cut, .. } => {
+                core.answer_size_notice(&inode, serial, buffered_size, was_cut)
             }
             Notice::QuerySize { serial, .. } => {
                 inode.state.lock().following.record_query(serial);
                 let Ok(status) = core.status_for_others(&inode) else { return };
-                let _ = inode.session.call(Operation::ReportSize {
-                    inode: inode.id,
-                    query: serial,
-                    size_and_time: status,
-                });
+                // The asker is about to show a size that this host's own kernel may lack, so meta must know that it follows.
+                let release = Some(inode.state.lock().release(inode.id)).filter(|it| it.follows);
+                let report = Operation::ReportSize { inode: inode.id, query: serial, size_and_time: status };
+                let _ = inode.session.call_releasing(Vec::from_iter(release), report);
             }
         });
     }

@@ -64,6 +64,7 @@ pub use catena_wire::meta::{
 pub use client::{Client, ClientHealth, Config, Prepared, Usage};
 pub use data_cache::ReadKind;
 pub use error::{Error, Result};
+pub use following::SizeNotice;
 pub use handle::cursor::DirectoryEntry;
 pub use handle::locks::{Lock, LockFamily};
 pub use handle::{Handle, OpenOptions};

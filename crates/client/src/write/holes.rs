@@ -189,9 +189,9 @@ impl Core {
             self.sync(inode, &mut state).map_err(Error::after_partial_change)?;
             file.check_writes(&state)?;
         }
-        if min_size > 0 {
-            self.announce_size(inode, &mut state, Some(min_size));
-        }
+        // The zeros may lie in another host's write, whose growth has yet to reach the followers.
+        let size = state.attributes.size.max(min_size);
+        self.announce_size(inode, &mut state, Some(size));
         if state.owner.as_ref().is_some_and(|owner| !owner.emptied.is_empty()) {
             // Meta unbinds them when the ownership ends. That drops the file's pages, which the caller's kernel has locked.
             let (core, inode) = (self.clone(), inode.clone());

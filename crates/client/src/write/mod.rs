@@ -118,8 +118,8 @@ pub enum WriteKind {
 #[derive(Clone, Copy, Default)]
 pub struct WriteOptions<'caller> {
     /// Called before the bytes are copied: from then on the write cannot fail, and every other call sees it. The
-    /// file is locked meanwhile, so this must be quick and must not call back.
-    pub accepted: Option<&'caller dyn Fn()>,
+    /// file is locked meanwhile, so this must be quick and must not call back. It is given [`Client::followed_size`].
+    pub accepted: Option<&'caller dyn Fn(Option<u64>)>,
     /// Called if the write goes to the file's true end instead of the kernel's offset. If this client follows the file,
     /// `accepted` is then not called, because the kernel's size must be raised before the write returns.
     pub moved: Option<&'caller dyn Fn()>,
@@ -505,7 +505,11 @@ impl Core {
         state.owner.iter_mut().for_each(|owner| owner.last_write_bytes = range.end - range.start);
         let must_raise = write.position.offset().is_none() && state.following.handles > 0;
         let may_return = !write.must_commit && !must_raise && !state.must_announce(range.end);
-        write.write_options.accepted.filter(|_| may_return).inspect(|accepted| accepted());
+        write
+            .write_options
+            .accepted
+            .filter(|_| may_return)
+            .inspect(|accepted| accepted(state.followed_size()));
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {
             let bytes = &write.bytes[piece.in_buffer(offset)];

@@ -29,6 +29,8 @@ impl Adapter {
             // The kernel ignores sizes during a call that may extend the file.
             if !extends {
                 self.sizes.lower_before_punch(&lock)?;
+            } else if self.sizes.would_block_last_page(&lock, &zeroed, end)? {
+                return Err(Errno::INTR);
             }
             if lock.needs_keeper(is_inside_a_page(offset) || is_inside_a_page(end)) {
                 keeper = Some(self.client.lease_keeper(InodeId(header.node)).errno()?);
@@ -43,12 +45,17 @@ impl Adapter {
                 let published = || Ok(self.client.published_attributes(inode)?.size);
                 self.sizes.raise(node, true, &published).map_err(|_| Errno::IO)?;
             }
+            self.sizes.show_zeroed(inode).map_err(|_| Errno::IO)?;
         }
         if extends {
             // If the answer raised the size, the kernel would zero the last page from its old size on.
             self.sizes.raise(node, true, &|| Ok(end)).map_err(|_| Errno::IO)?;
         }
         if mode & !libc::FALLOC_FL_KEEP_SIZE != 0 {
+            // The range has been zeroed, so the error must not say that nothing has changed.
+            if self.sizes.would_block_last_page(&lock, &(offset..end), 0) != Ok(false) {
+                return Err(Errno::IO);
+            }
             lock.punch();
         }
         Ok(lock.zeroing(keeper))

@@ -8,7 +8,7 @@ use zerocopy::IntoBytes;
 
 use super::attributes::entry_reply;
 use super::open::opened;
-use super::sizes::{Follower, InodeLock};
+use super::sizes::{InodeLock, must_follow};
 use super::{Adapter, ToErrno, encode, immutable};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
@@ -213,15 +213,13 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        let follower = Follower::of(header.pid, request.flags);
-        if follower.is_some()
+        if must_follow(header.pid, request.flags)
             && self.client.follow_size(Handle(open.handle)).is_ok()
             && let Ok(size) = self.client.size(attributes.inode)
         {
             attributes.size = size;
         }
         let entry = self.reply_with_entry(header, &dentry, attributes);
-        self.sizes.note_follower(attributes.inode.0, follower);
         let handle = Handle(open.handle);
         self.list_if_readable(attributes.inode.0, handle, request.flags)
             .inspect_err(|_| drop(self.client.release(handle)))?;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use catena_client::{Handle, InodeId, OpenOptions};
 use rustix::io::Result;
 
-use super::sizes::Follower;
+use super::sizes::must_follow;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{self, InHeader, OpenIn, OpenOut};
 use crate::kernel::kept_pages::Check;
@@ -27,11 +27,10 @@ impl Adapter {
         let inode = InodeId(header.node);
         let open = self.open(inode, header, request)?;
         let handle = Handle(open.handle);
-        let follower = Follower::of(header.pid, request.flags);
-        self.sizes.note_follower(node, follower);
+        let follows = must_follow(header.pid, request.flags);
         self.list_if_readable(node, handle, request.flags)
             .inspect_err(|_| drop(self.client.release(handle)))?;
-        let follow = |()| if follower.is_some() { self.sizes.follow(inode, handle) } else { Ok(()) };
+        let follow = |()| if follows { self.sizes.follow(inode, handle) } else { Ok(()) };
         self.sizes.admit_open(node).and_then(follow).inspect_err(|_| _ = self.release(node, handle))?;
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);

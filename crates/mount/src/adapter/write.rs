@@ -83,11 +83,11 @@ impl Adapter {
             }
         };
         let in_place = Shown::Write { request: header.unique, end };
-        let accepted = || {
+        let accepted = |followed_size| {
             if bytes.len() >= MIN_EARLY_REPLY_BYTES
                 && self.files.nodes_with_pages(inode).is_empty()
                 && !self.must_sync(Handle(request.handle))
-                && self.sizes.may_answer_early(node, in_place)
+                && self.sizes.may_answer_early(node, in_place, followed_size)
             {
                 answer(true);
             }

@@ -29,8 +29,6 @@ pub struct KernelFile {
     pub access: (u32, u32, u16),
     /// This host has removed a name of the file since the kernel's count of its links was last set.
     pub may_miscount_links: bool,
-    /// A process with `RLIMIT_FSIZE` has opened the file to append.
-    pub has_had_limited_appender: bool,
     pub has_pages: bool,
     /// The file's size when a page was last read.
     pub paged_size: u64,

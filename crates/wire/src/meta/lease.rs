@@ -222,6 +222,9 @@ pub enum Notice {
         serial: Serial,
         /// The size that writes under range leases have reached. Fetching it instead would have them published.
         buffered_size: Option<u64>,
+        /// The file has been shortened, so lower the kernel's size too. Since protocol version 11.
+        #[serde(default)]
+        was_cut: bool,
     },
     /// Another call conflicts with this use of the file. Answer with `ReportOpens`, and send an `Open` before the file is
     /// next opened for writing. Since protocol version 9.

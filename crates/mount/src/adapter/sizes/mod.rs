@@ -3,9 +3,9 @@
 //! - Too small a size ends `sendfile`, asynchronous reads and mappings without a request. So it is [raised](raise) before
 //!   the call that extended the file returns: see [`following`]. It is also raised before a reply shows that
 //!   the file is longer: see [`showing`].
-//! - Too large a size mostly does harm in a call that reaches the mount first: a page read, `lseek`, or a lock before an
-//!   append. So it is [lowered](lower) only then, or by a `stat`. But the kernel checks an append against `RLIMIT_FSIZE` by
-//!   itself, so such an appender's size is lowered before another host's truncate returns.
+//! - Too large a size misleads `FIONREAD` and the check of an append against `RLIMIT_FSIZE`, which send no request either.
+//!   So a follower [lowers](lower) it before another host's truncate returns. That needs the inode lock, and may come late.
+//!   So a page read, `lseek`, a lock or a `stat` that meets too large a size lowers it too.
 
 mod following;
 mod inflation;
@@ -18,6 +18,7 @@ mod supervisor;
 
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -27,7 +28,7 @@ use catena_wire::ThreadPool;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::{Errno, Result};
 
-pub use self::following::Follower;
+pub use self::following::must_follow;
 pub use self::lock::{InodeLock, Zeroing};
 pub use self::page_reads::PageFit;
 use super::ToErrno;
@@ -58,8 +59,8 @@ pub struct Sizes {
     pub changing: RwLock<()>,
     /// Set while a handover keeps requests from being received, including those of settles.
     pub is_quiescing: AtomicBool,
-    /// The nodes that are being [adjusted](Self::adjust_soon).
-    adjusting: Mutex<HashSet<u64>>,
+    /// The nodes that are being [adjusted](Self::adjust_soon), and whether each must be adjusted once more.
+    adjusting: Mutex<HashMap<u64, bool>>,
     /// The nodes whose passed sizes are being [forgotten](Self::forget_passed_soon).
     forgetting: Mutex<HashSet<u64>>,
     /// The files that are [catching up](Self::catch_up_soon), and whether each must fetch its size once more.
@@ -68,6 +69,8 @@ pub struct Sizes {
     held_up: Arc<()>,
     /// The nodes whose [slow update](Self::await_slow_update) some call is watching.
     watched: Mutex<HashSet<u64>>,
+    /// The node and the bytes of each [page read](PageFit) that is being served.
+    page_reads: Mutex<Vec<(u64, Range<u64>)>>,
     /// Stands for the request of the next settle. It is odd, and the kernel's numbers are even.
     next_settle: AtomicU64,
 }
@@ -93,6 +96,7 @@ impl Sizes {
             catching_up: Mutex::default(),
             held_up,
             watched,
+            page_reads: Mutex::default(),
             next_settle,
         });
         sizes.start_following().map(|()| sizes)

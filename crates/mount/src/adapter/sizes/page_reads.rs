@@ -14,7 +14,7 @@ use std::time::Duration;
 use catena_client::Interrupt;
 use rustix::io::{Errno, Result};
 
-use super::{BRIEF_WAIT, POLL_INTERVAL, Sizes, pause};
+use super::{BRIEF_WAIT, InodeLock, POLL_INTERVAL, Sizes, is_inside_a_page, pause};
 use crate::adapter::ToErrno;
 use crate::fuse::caller::{AnsweredCall, is_runnable};
 use crate::fuse::own_calls::remembered_size;
@@ -24,6 +24,11 @@ use crate::memory::ReadData;
 
 /// After this many attempts, a holder of the inode lock that has made no request is taken to be waiting for the read.
 const MAX_BLOCKED_ATTEMPTS: u32 = 25;
+/// The same, about two seconds, for a read whose failure could be a `SIGBUS` inside the file.
+const MAX_BLOCKED_ATTEMPTS_OF_FAULT: u32 = 1000;
+/// How long a read that waits for the followers may hold up this host's truncate or punch. A dead follower has expired by then.
+/// A living one is probably waiting for that very call.
+const MAX_UPDATE_HELD_UP: Duration = Duration::from_secs(15);
 
 /// One page read's attempts.
 pub struct PageFit<'sizes> {
@@ -31,6 +36,7 @@ pub struct PageFit<'sizes> {
     node: u64,
     bytes: Range<u64>,
     blocked_attempts: u32,
+    max_blocked_attempts: u32,
     /// The kernel is about to zero the pages from here on.
     zeroed_from: Option<u64>,
     /// The last update that was in the way: its request, and its caller.
@@ -39,34 +45,46 @@ pub struct PageFit<'sizes> {
 
 impl<'sizes> PageFit<'sizes> {
     pub fn new(sizes: &'sizes Arc<Sizes>, node: u64, bytes: Range<u64>) -> Self {
-        Self { sizes, node, bytes, blocked_attempts: 0, zeroed_from: None, watched: None }
+        sizes.page_reads.lock().push((node, bytes.clone()));
+        Self {
+            sizes,
+            node,
+            bytes,
+            blocked_attempts: 0,
+            max_blocked_attempts: MAX_BLOCKED_ATTEMPTS,
+            zeroed_from: None,
+            watched: None,
+        }
     }
 
-    /// Waits until other hosts' kernels have the size that these pages show, in a file of `size` bytes.
-    ///
-    /// Those hosts may be waiting for this one's lease, or for its truncate, either of which waits for these pages. The read then
-    /// goes ahead: see `journal/bugs/growth-seen-on-one-host-is-missed-on-another.md`.
-    pub fn await_followers(&self, size: u64) -> Result<()> {
+    /// Waits until other hosts' kernels have the size that these pages show, in a file of `size` bytes. Returns false if the read
+    /// must start again, because its lease is wanted, perhaps by one of those hosts.
+    pub fn await_followers(&self, size: u64) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
         let (inode, end) = (sizes.inode(node), size.min(self.bytes.end));
         if !sizes.client.may_be_ahead_of_followers(inode, end) {
-            return Ok(());
+            return Ok(true);
         }
         let (interrupt, (finish, finished)) = (Interrupt::default(), sync_channel(1));
         let (client, guard) = (sizes.client.clone(), interrupt.clone());
         sizes
             .threads
             .run(move || _ = finish.send(guard.guard(|| client.await_followers(inode, end).errno())));
-        let wait = || loop {
+        let mut held_up = Duration::ZERO;
+        let mut wait = || loop {
             if let Ok(outcome) = finished.recv_timeout(BRIEF_WAIT) {
-                return outcome;
+                return outcome.map(|()| true);
+            } else if sizes.client.are_pages_leaving(inode) {
+                return Ok(false);
             }
-            let may_hold_up_update = match sizes.look(node, RememberedSize::update) {
-                Update::Answered { request, .. } => !sizes.await_update(node, request, BRIEF_WAIT)?,
-                _ => false,
-            };
-            if may_hold_up_update || sizes.client.are_pages_leaving(inode) {
-                return Ok(());
+            if let Update::Answered { request, .. } = sizes.look(node, RememberedSize::update)
+                && !sizes.await_update(node, request, BRIEF_WAIT)?
+            {
+                held_up += 2 * BRIEF_WAIT;
+            }
+            if held_up > MAX_UPDATE_HELD_UP {
+                tracing::warn!(%inode, "a page read fails, because a truncate waits for it while it waits for another host");
+                return Err(Errno::INTR);
             }
             pause()?;
         };
@@ -99,18 +117,17 @@ impl<'sizes> PageFit<'sizes> {
         let would_be_zeroed = sizes.files.look(node, |file| {
             matches!(file.size.update(), Update::Answered { request, .. } if Some(request) == file.zeroing_request)
         });
-        self.try_again(|| is_inside && would_be_zeroed != Some(true))
+        self.try_again(is_inside && would_be_zeroed != Some(true))
     }
 
     /// Call under the lease, once the bytes have been read. Returns false if the read must start again.
-    pub fn end(&mut self, filled: &ReadData, may_be_fault: impl FnOnce() -> bool) -> Result<bool> {
+    pub fn end(&mut self, filled: &ReadData) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
-        let length = filled.length() as u64;
-        let end = self.bytes.start + length;
+        let end = self.bytes.start + filled.length() as u64;
         if let Some(from) = self.zeroed_from.filter(|&from| from < end)
             && filled.joined()[from.saturating_sub(self.bytes.start) as usize..].iter().any(|&byte| byte != 0)
         {
-            return self.try_again(|| false);
+            return self.try_again(false);
         }
         let may_be_longer = |it: &RememberedSize| it.high() > end || it.update() != Update::None;
         if end == self.bytes.end || !sizes.look(node, may_be_longer) || remembered_size(node)? <= end {
@@ -127,7 +144,11 @@ impl<'sizes> PageFit<'sizes> {
             }
             sizes.lower_without_lock(node);
         }
-        self.try_again(|| length > 0 && may_be_fault())
+        if end > self.bytes.start && may_be_one_folio(&self.bytes) {
+            self.max_blocked_attempts = MAX_BLOCKED_ATTEMPTS_OF_FAULT;
+        }
+        // Even a page that a fault has asked for would give its zeros to `sendfile`.
+        self.try_again(false)
     }
 
     /// Whether the caller of an update may still be in that call, but waits for no page. It is safe to wait for such a thread.
@@ -147,9 +168,8 @@ impl<'sizes> PageFit<'sizes> {
     }
 
     /// If the read is in the way of the settle, it fails: the kernel repeats read-ahead by itself, and past the end `SIGBUS` is
-    /// right. Only a fault inside the file `must_succeed`. Its page is right for a mapping, and the settle drops it. Until then
-    /// `sendfile` can give out its zeros: see `journal/bugs/sendfile-gives-zeros-beside-a-fault-and-a-punch.md`.
-    fn try_again(&mut self, must_succeed: impl FnOnce() -> bool) -> Result<bool> {
+    /// right. A fault is answered instead if its page `is_right` whichever size the kernel has.
+    fn try_again(&mut self, is_right: bool) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
         sizes.adjust_soon(node);
         std::thread::sleep(Duration::from_millis(1));
@@ -160,14 +180,51 @@ impl<'sizes> PageFit<'sizes> {
         let is_served = sizes.look(node, is_working)
             || sizes.queue.has_write(node) && !sizes.look(node, RememberedSize::is_held);
         self.blocked_attempts += u32::from(!is_served && sizes.settles.is_blocked(node));
-        if self.blocked_attempts < MAX_BLOCKED_ATTEMPTS {
+        if self.blocked_attempts < self.max_blocked_attempts {
             pause().map(|()| false)
-        } else if may_be_one_folio(&self.bytes) && must_succeed() {
+        } else if may_be_one_folio(&self.bytes) && is_right {
             // Otherwise the kernel might take the end of a short answer for its size.
             sizes.device.drop_attributes(node);
             Ok(true)
         } else {
             Err(Errno::INTR)
         }
+    }
+}
+
+impl Drop for PageFit<'_> {
+    fn drop(&mut self) {
+        let mut reads = self.sizes.page_reads.lock();
+        let own = reads.iter().position(|(node, bytes)| (*node, bytes) == (self.node, &self.bytes));
+        own.map(|index| reads.swap_remove(index));
+    }
+}
+
+impl Sizes {
+    /// Whether the kernel, if it were told that `zeroed` has been zeroed, would keep the inode lock while it waits for a read of
+    /// the file's last page, which needs that lock to lower the size. That read could only fail, perhaps with `SIGBUS`, so the
+    /// zeroing must fail instead. It leaves the file at least `min_size` bytes long.
+    pub fn would_block_last_page(
+        &self,
+        lock: &InodeLock,
+        zeroed: &Range<u64>,
+        min_size: u64,
+    ) -> Result<bool> {
+        let (node, page) = (lock.node, rustix::param::page_size() as u64);
+        let is_being_read = |wanted: &Range<u64>| {
+            let reads = self.page_reads.lock();
+            reads
+                .iter()
+                .any(|(other, bytes)| *other == node && bytes.start < wanted.end && wanted.start < bytes.end)
+        };
+        if !is_being_read(zeroed) {
+            return Ok(false);
+        }
+        lock.measure()?;
+        let size = self.client.size(self.inode(node)).errno()?.max(min_size);
+        Ok(size < self.look(node, RememberedSize::high)
+            && is_inside_a_page(size)
+            && (zeroed.start / page..zeroed.end.div_ceil(page)).contains(&(size / page))
+            && is_being_read(&(size..size + 1)))
     }
 }

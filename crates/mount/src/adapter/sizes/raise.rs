@@ -33,6 +33,22 @@ impl Sizes {
         self.raise_from(node, self.fetch(node, fetch)?, is_urgent, fetch)
     }
 
+    /// Call before a raise to `size` that no later one would make up for. If the mount would skip it, because it believes that
+    /// the kernel has that size already, this asks the kernel.
+    pub(super) fn verify(&self, node: u64, size: u64) {
+        if let Some(belief) = self.look(node, |it| it.unverified(size))
+            && let Ok(found) = remembered_size(node)
+            && self.change(node, |it| it.verify(belief, found)) == Some(false)
+        {
+            tracing::warn!(
+                node,
+                found,
+                believed = belief.size,
+                "the kernel has lost a size, which is raised again"
+            );
+        }
+    }
+
     /// Returns the size, and the epoch before it.
     pub(super) fn fetch(&self, node: u64, fetch: Fetch) -> Result<(u64, u64)> {
         let epoch = self.look(node, RememberedSize::epoch);
