@@ -18,7 +18,6 @@ from harness import (
     eventually,
     expect,
     in_process,
-    known_issue,
     libc,
     read_file,
     wait_until,
@@ -115,7 +114,6 @@ def test_a_load_inside_a_file_succeeds_while_two_hosts_change_its_end(lab: Lab, 
     expect(not ended, f"a loader ends with {ended}")
 
 
-@known_issue("another-host-overwrote-a-running-program")
 def test_a_program_on_a_host_with_read_only_credentials_never_runs_another_builds_bytes(lab: Lab) -> None:
     lab.up(mounts=1)
     path, point, credentials = install(lab), lab.path(1), issue(lab, "--read", "all")

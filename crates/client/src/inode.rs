@@ -548,6 +548,7 @@ mod tests {
             is_executed: false,
             rewritten_size: 0,
             unconfirmed_from: None,
+            last_write: None,
         }
     }
 

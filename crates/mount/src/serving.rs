@@ -22,10 +22,11 @@ use parking_lot::RwLockWriteGuard;
 use crate::adapter::Adapter;
 use crate::buffering::Buffering;
 use crate::calls::Calls;
+use crate::fuse::core_signals::CORE_SIGNALS;
 use crate::fuse::own_mount::{self, OwnMount};
 use crate::fuse::paused::{Pause, Users};
 use crate::fuse::sync_block::SyncBlock;
-use crate::fuse::{Device, MappedNodes, own_calls, reply_memory, slots};
+use crate::fuse::{Device, MappedNodes, kernel_functions, own_calls, reply_memory, slots};
 use crate::kernel::nodes::ROOT_NODE;
 use crate::link::Link;
 use crate::memory::Memory;
@@ -202,6 +203,7 @@ impl Server {
                 OwnMount { mount_point, number, device: device.clone(), is_read_only: options.read_only };
             own.serve().context("cannot make a private mount, which a read-only mount needs (Linux 5.15)")?;
         }
+        kernel_functions::check_soon();
         let copy_bytes = (config.mapping_copies_mib as usize) << 20;
         let mut adapter =
             Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table, followed)?;
@@ -353,11 +355,11 @@ fn keep_setting_deadline(client: Client, mapped: Arc<MappedNodes>) -> std::io::R
 /// Before it dumps core, the kernel waits for every thread to stop, even if core files are turned off. A thread that
 /// waits in the kernel for a page stops only once a successor has read that page, and none would ever start.
 fn exit_in_place_of_dumping_core() -> std::io::Result<()> {
-    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
+    use libc::{SIGQUIT, SIGXCPU, SIGXFSZ};
     extern "C" fn exit(signal: i32) {
         signal_hook::low_level::exit(128 + signal)
     }
-    for signal in [SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ] {
+    for signal in CORE_SIGNALS {
         // SAFETY: zeros are a valid `sigaction`, both pointers are valid for the calls, and the handler only calls
         // `_exit`, which is async-signal-safe.
         let status = unsafe {

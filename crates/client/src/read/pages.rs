@@ -228,6 +228,10 @@ impl PageLease {
         }
         self.file.check_reads(state)?;
         core.lease_for_pages(inode, state).map_err(Error::for_open_file)?;
+        while state.has_outdated_program() {
+            core.await_outdated_programs(state)?;
+            core.lease_for_pages(inode, state).map_err(Error::for_open_file)?;
+        }
         core.check_mapping(state)?;
         state.record_mapped();
         if !state.may_have_stores() {

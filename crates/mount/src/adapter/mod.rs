@@ -32,6 +32,7 @@ mod permissions;
 mod read;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
+mod retried_opens;
 #[allow(dead_code, reason = "nothing settles yet")]
 mod settle;
 mod sizes;
@@ -239,6 +240,7 @@ impl Adapter {
         }
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
+        self.end_retry_unless_walking(request.header);
         self.admit(node, &request)?;
         if !admission::may_lead_to_change(&request)? {
             return self.answer_admitted(node, request, zero_copy, call, memory, reply_early);
@@ -357,6 +359,7 @@ impl Adapter {
 
     /// Call before any request is refused with `errno`. Returns the error to send.
     pub fn prepare_refusal(&self, request: InHeader, errno: Errno, may_wait: &dyn Fn() -> bool) -> Errno {
+        self.end_retry_at_refusal(request);
         self.sizes.keep_lock_from_limited_appends(request, may_wait);
         self.deleted_directories.translate(request.node, errno)
     }
@@ -403,10 +406,9 @@ impl Adapter {
         }
         if found.kind == Kind::Directory {
             self.lookup_runs.begin(header.pid);
-        } else {
-            self.retries.end(header.pid);
         }
         self.note_stat(node, header);
+        self.end_retry_after_getattr(header, &found);
         self.last_directories.note_getattr(header.pid, node, &found, parent);
         self.sizes.void_unless_same(node, found.size);
         Ok(if client.is_immutable(inode) {

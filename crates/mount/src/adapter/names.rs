@@ -14,7 +14,6 @@ use crate::fuse::Arguments;
 use crate::fuse::abi::{
     CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenOut, Rename2In, TransferIn, opcode,
 };
-use crate::fuse::caller::{self, SystemCall};
 use crate::kernel::lookup_runs::Earlier;
 use crate::kernel::nodes::Dentry;
 
@@ -63,7 +62,7 @@ impl Adapter {
         };
         self.note_symlink(header.pid, &found);
         self.correct_links(dentry, &found);
-        Ok(self.reply_with_entry(header, dentry, found))
+        self.reply_with_entry(header, dentry, found, None)
     }
 
     fn find(&self, header: InHeader, dentry: &Dentry) -> catena_client::Result<Attributes> {
@@ -71,16 +70,14 @@ impl Adapter {
             Entry::Inode(found) => Ok(found),
             Entry::Graft(volume) => self.attributes_of_graft(header, volume.root()),
         });
-        let Err(error) = &found else { return found };
-        if let Some(earlier) = self.retries.found_at(header.pid, dentry)
-            && error.errno() == libc::ENOENT
-            && self.inspections.run(header, move || caller::system_call(header.pid))
-                == Some(SystemCall::Create)
-            && let Ok(attributes) = self.client.getattr(earlier)
-        {
-            return Ok(attributes);
+        let found = match found {
+            Err(error) if error.errno() == libc::ENOENT => self.found_earlier(header, dentry).ok_or(error),
+            found => found,
+        };
+        match &found {
+            Ok(found) => self.end_retry_after_lookup(header, dentry, found),
+            Err(_) => self.retries.end(header.pid),
         }
-        self.retries.end(header.pid);
         found
     }
 
@@ -148,13 +145,20 @@ impl Adapter {
     ) -> Result<Vec<u8>> {
         let dentry = self.nodes.dentry(parent, name);
         let found = find(&dentry).errno()?;
-        Ok(self.reply_with_entry(header, &dentry, found))
+        self.reply_with_entry(header, &dentry, found, None)
     }
 
-    fn reply_with_entry(&self, header: InHeader, dentry: &Dentry, mut attributes: Attributes) -> Vec<u8> {
+    /// `follower` is the handle of a `CREATE`, if that follows the size.
+    fn reply_with_entry(
+        &self,
+        header: InHeader,
+        dentry: &Dentry,
+        mut attributes: Attributes,
+        follower: Option<Handle>,
+    ) -> Result<Vec<u8>> {
         let Attributes { inode, kind, .. } = attributes;
         if self.client.is_immutable(inode) {
-            return self.view_entry_reply(dentry.parent, attributes);
+            return Ok(self.view_entry_reply(dentry.parent, attributes));
         }
         let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
         let node = match kind {
@@ -167,11 +171,20 @@ impl Adapter {
             _ if thread.is_some() && self.may_hide_lost_rename(header, dentry, inode) => {
                 self.nodes.stand_in()
             }
-            Kind::File => {
-                if attributes.links > 1 && thread.is_some() {
+            Kind::File if thread.is_some() => {
+                if attributes.links > 1 {
                     self.sizes.avoid_voiding(inode);
                 }
-                self.files.select_node(&mut attributes, dentry)
+                self.sizes.select_found(dentry, &mut attributes)?
+            }
+            Kind::File if header.opcode == opcode::LINK => self.files.select_node(&mut attributes, dentry),
+            Kind::File => {
+                let latest_size =
+                    || self.client.follow_size(follower?).and_then(|_| self.client.size(inode)).ok();
+                // `EINTR` would say that nothing has changed.
+                self.sizes
+                    .select_created(header, dentry, &mut attributes, latest_size)
+                    .map_err(|_| Errno::IO)?
             }
             _ => self.nodes.select_node(&attributes, dentry),
         };
@@ -179,7 +192,7 @@ impl Adapter {
             opcode::LINK => self.nodes.replace_owners(node, &attributes),
             _ => self.apply_owners(node, header, &attributes),
         }
-        entry_reply(node, attributes)
+        Ok(entry_reply(node, attributes))
     }
 
     /// The kernel has just found no such name. It checks no permission on a file that it takes for new, and applies the
@@ -194,7 +207,7 @@ impl Adapter {
     ) -> Result<Vec<u8>> {
         let (dentry, options) = (self.nodes.dentry(parent, name), self.open_options(header, request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
-        let (mut attributes, open) = loop {
+        let (attributes, open) = loop {
             match self.client.create(dentry.parent, name, creator(header, request.mode), only_new).errno() {
                 Ok((attributes, handle)) => break (attributes, opened(handle)),
                 Err(Errno::EXIST) if !options.exclusive => {}
@@ -205,7 +218,7 @@ impl Adapter {
                     if let Entry::Inode(found) = entry
                         && found.kind == Kind::File
                     {
-                        self.retries.expect(header.pid, dentry, found.inode);
+                        self.expect_retry(header, dentry, found.inode);
                     }
                     return Err(Errno::STALE);
                 }
@@ -213,17 +226,17 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        if must_follow(header.pid, request.flags)
-            && self.client.follow_size(Handle(open.handle)).is_ok()
-            && let Ok(size) = self.client.size(attributes.inode)
-        {
-            attributes.size = size;
-        }
-        let entry = self.reply_with_entry(header, &dentry, attributes);
-        let handle = Handle(open.handle);
-        self.list_if_readable(attributes.inode.0, handle, request.flags)
+        let (node, handle) = (attributes.inode.0, Handle(open.handle));
+        let entry = self
+            .reply_with_entry(
+                header,
+                &dentry,
+                attributes,
+                must_follow(header.pid, request.flags).then_some(handle),
+            )
+            .and_then(|entry| self.list_if_readable(node, handle, request.flags).map(|()| entry))
             .inspect_err(|_| drop(self.client.release(handle)))?;
-        self.note_opened(attributes.inode.0, header, handle, request.flags);
+        self.note_opened(node, header, handle, request.flags);
         Ok([entry, encode(open)].concat())
     }
 

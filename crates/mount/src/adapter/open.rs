@@ -80,6 +80,7 @@ impl Adapter {
         self.files.unlist(node, handle);
         let is_last = !self.client.is_open(inode);
         self.files.change(node, |file| file.least_sizes.release(handle.0, is_last));
+        self.files.end_creation(node);
         if !self.client.is_open_for_writing(inode) {
             self.check_kept_pages(Check::ClosedFile(inode));
         }

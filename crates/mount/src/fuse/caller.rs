@@ -17,7 +17,9 @@ use rustix::thread::CapabilitySet;
 use super::abi::InHeader;
 use super::caller_memory::{CallerWrite, Source, Submission};
 use super::compat::{RawCall, Width};
+use super::core_signals::shows_core_signal;
 use super::inspections::open_proc;
+use super::kernel_functions;
 use super::thread_state::{ProcessorUse, ThreadState};
 
 /// The processor time that a thread may use between sending a request and sleeping. It takes microseconds, but a
@@ -33,9 +35,10 @@ const FLAGS: usize = 6;
 /// About 7 ms of pauses.
 const BRIEF_POLLS: usize = 20;
 
-/// The kernel turns every fatal signal into a pending SIGKILL on each thread.
+/// The kernel turns a fatal signal into a pending SIGKILL on each thread, unless it dumps core.
 pub fn is_dying(thread: u32) -> bool {
-    shows_sigkill(&read_whole(thread, "status").unwrap_or_default())
+    let status = read_whole(thread, "status").unwrap_or_default();
+    shows_sigkill(&status) || shows_core_signal(&status)
 }
 
 pub(super) fn shows_sigkill(status: &str) -> bool {
@@ -117,11 +120,13 @@ pub(super) fn shows_memory(status: &str) -> bool {
 
 /// The kernel function in which the thread sleeps. It is "0" if the thread has woken, or has only just gone to sleep.
 pub fn waiting_function(thread: u32) -> io::Result<String> {
+    kernel_functions::check()?;
     read(thread, "wchan")
 }
 
 /// The kernel functions through which the thread went to sleep. `Ok(None)` if it ran during the look.
 pub fn kernel_stack(thread: u32) -> io::Result<Option<String>> {
+    kernel_functions::check()?;
     let (used, was_asleep) = (ProcessorUse::of(&directory(thread)), !is_runnable(thread));
     let stack = io::read_to_string(open_proc(thread, "stack")?)?;
     Ok((was_asleep && !is_runnable(thread) && ProcessorUse::of(&directory(thread)) == used).then_some(stack))
@@ -146,7 +151,7 @@ pub fn may_await_answer(thread: u32) -> bool {
             return false;
         }
         let function = read(thread, "wchan").unwrap_or_default();
-        if function != "0" {
+        if function != "0" && kernel_functions::are_known() {
             return function.contains("request_wait_answer") || function.contains("fuse_");
         }
     }
@@ -333,7 +338,8 @@ pub fn may_change_attributes(thread: u32) -> Option<bool> {
     })
 }
 
-fn raw_call(thread: u32) -> Option<RawCall> {
+/// As [`system_call`], this waits.
+pub fn raw_call(thread: u32) -> Option<RawCall> {
     system_call(thread)?;
     Some(RawCall::parse(&read(thread, "syscall").ok()?)?.to_native(thread))
 }

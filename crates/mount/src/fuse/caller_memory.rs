@@ -323,12 +323,6 @@ impl CallerMemory {
         Some(path)
     }
 
-    /// The start and the length in the `struct flock` at `address`, if they count from the end of the file.
-    pub fn lock_from_end(&self, address: u64) -> Option<(i64, i64)> {
-        let [kind_and_whence, start, length] = self.array::<i64>(address, 3).ok()?[..] else { return None };
-        (kind_and_whence.as_bytes()[2..4] == *(libc::SEEK_END as i16).as_bytes()).then_some((start, length))
-    }
-
     fn is_present(&self, addresses: Range<u64>) -> io::Result<bool> {
         let pages = addresses.start / page_size() as u64..addresses.end.div_ceil(page_size() as u64);
         let mut entries = vec![0u64; (pages.end - pages.start) as usize];
@@ -355,7 +349,7 @@ impl CallerMemory {
         }
     }
 
-    fn array<T: Clone + FromBytes + IntoBytes>(&self, address: u64, count: u64) -> io::Result<Vec<T>> {
+    pub fn array<T: Clone + FromBytes + IntoBytes>(&self, address: u64, count: u64) -> io::Result<Vec<T>> {
         let mut array = vec![T::new_zeroed(); count as usize];
         self.file()?.read_exact_at(array.as_mut_bytes(), address).map(|()| array)
     }

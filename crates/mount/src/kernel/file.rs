@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::files::Listed;
+use super::files::{Creation, Listed};
 use super::least_sizes::{LeastSizes, SavedSizes};
 use super::records::{FAILED_WRITE, FILE, Records, Saved};
 use super::refusals::Refusals;
@@ -38,6 +38,7 @@ pub struct KernelFile {
     pub has_waiting_truncate: bool,
     pub lowering: Option<catena_client::Interrupt>,
     pub written_back_at: Option<std::time::Instant>,
+    pub(super) creation: Option<Box<Creation>>,
     pub(super) listed: Option<Box<Listed>>,
     /// What `saved` holds.
     summary: Option<Summary>,

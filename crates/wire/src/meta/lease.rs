@@ -178,6 +178,9 @@ pub struct InodeInfo {
     /// Another follower's kernel may lack the published size. Bytes past this offset may be shown to a program only after an
     /// [`AwaitFollowers`](super::Operation::AwaitFollowers). Since protocol version 10.
     pub unconfirmed_from: Option<u64>,
+    /// Differs whenever the file has been written in between, whatever its times say. It is `u64::MAX` while the file has
+    /// a write epoch. Since protocol version 11.
+    pub last_write: Option<u64>,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

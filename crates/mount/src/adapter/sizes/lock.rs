@@ -209,6 +209,12 @@ impl Sizes {
 }
 
 impl InodeLock {
+    /// The update under this lock will be the answer to `request`.
+    pub(super) fn stand_in_for(&mut self, request: InHeader) {
+        (self.caller, self.answering) =
+            (Caller::Thread(request.pid), Some(Answering::on_this_thread(request)));
+    }
+
     /// Asks the kernel for its size, unless that is known.
     pub fn measure(&self) -> Result<()> {
         if self.sizes.look(self.node, |it| !it.is_exact()) {

@@ -7,6 +7,7 @@
 //!   So a follower [lowers](lower) it before another host's truncate returns. That needs the inode lock, and may come late.
 //!   So a page read, `lseek`, a lock or a `stat` that meets too large a size lowers it too.
 
+mod creation;
 mod following;
 mod inflation;
 mod lock;

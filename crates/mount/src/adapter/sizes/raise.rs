@@ -80,7 +80,9 @@ impl Sizes {
             match self.try_to_raise(node, fetched, is_urgent, max_wait_for_lock) {
                 Ok(Step::Done) => return Ok(()),
                 Ok(Step::FetchAgain) => fetched = self.fetch(node, fetch)?,
-                Err(Errno::NOENT) if polls_for_node.next().is_none() => return Err(Errno::IO),
+                Err(Errno::NOENT) if !self.is_being_created(node) && polls_for_node.next().is_none() => {
+                    return Err(Errno::IO);
+                }
                 Ok(Step::AwaitUpdate { request }) => {
                     while !self.await_slow_update(node, request)? {
                         if polls_for_update.next().is_none()

@@ -1,5 +1,6 @@
 //! What the kernel has cached for each regular file, and acts on: its [size](super::sizes), and perhaps pages.
 
+mod creations;
 mod listing;
 mod pages;
 
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use catena_client::Attributes;
 use parking_lot::Mutex;
 
+pub use self::creations::Creation;
 pub use self::listing::Listed;
 use super::file::KernelFile;
 use super::nodes::{Dentry, Nodes};
@@ -65,7 +67,16 @@ impl Files {
 
     /// As [`Nodes::select_node`], for a regular file. No program sees the size in an entry, so `found` gets the kernel's own.
     pub fn select_node(&self, found: &mut Attributes, dentry: &Dentry) -> u64 {
-        let (mut table, node) = (self.table.lock(), self.nodes.select_node(found, dentry));
+        self.select_in(&mut self.table.lock(), found, dentry)
+    }
+
+    fn select_in(
+        &self,
+        table: &mut HashMap<u64, Box<KernelFile>>,
+        found: &mut Attributes,
+        dentry: &Dentry,
+    ) -> u64 {
+        let node = self.nodes.select_node(found, dentry);
         let file = table.entry(node).or_insert_with(|| KernelFile::new(found.size));
         self.heed_supervisor(node, file);
         (found.size, file.access) = (file.size.low(), (found.uid, found.gid, found.permissions & 0o777));
