@@ -1,6 +1,7 @@
 """What becomes of the files of a host that has died or is cut off."""
 
 import ipaddress
+import json
 import os
 import resource
 import time
@@ -134,9 +135,12 @@ def test_an_open_file_is_kept_although_a_new_leader_has_no_list_of_the_hosts_fil
         for name in "first", "last", "later":
             os.unlink(lab.path(1, name))
         time.sleep(3)  # Meta deletes an unused file after a second.
-        host_that_keeps(lab, 6)  # The host cannot know the later file.
+        frees_later = eventually(
+            lambda: json.loads(lab.admin("quota", "--json").stdout)[0]["bytes"] < MIB, 30
+        )
     found = [attempt(os.pread, reader, 3, 0) for reader in (first, last)]
     expect(found == [b"old"] * 2, f"the open files give {found}")
+    expect(frees_later, "a file is kept that the host cannot know")
 
 
 @pytest.mark.parametrize("then", ["nothing", "close", "remount", "failover"])

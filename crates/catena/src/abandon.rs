@@ -10,7 +10,7 @@ use catena_wire::manager::{Admin, Status, TargetState, UnavailableChain};
 use catena_wire::meta::{POLL_WAIT, Reply, Request};
 use serde_json::json;
 
-use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster};
+use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster, TIMEOUT};
 use crate::status;
 use crate::terminal::{Output, plural};
 
@@ -92,14 +92,15 @@ pub fn run(options: &Options) -> Result<()> {
     report(true, &format!("{losses}\nAbandoned {count}. {next}"))
 }
 
-/// Returns once each volume's leader knows of so many abandoned chains, and has told its clients. A volume that has no leader
-/// serves no call, and its next leader begins with the present chain table.
+/// Returns once each volume's leader knows of so many abandoned chains, and has told its clients. A leader that does not answer, as
+/// while it waits for the lost drives, serves no call, and goes on with the present chain table.
 fn await_leaders(cluster: &Cluster, status: &Status, total: u64) -> Result<()> {
     let deadline = Instant::now() + LEADERS_TIMEOUT;
     for volume in BTreeSet::from_iter(status.metas.iter().filter(|it| it.term.is_some()).map(|it| it.volume))
     {
         let leader = cluster.meta(status, volume)?;
-        while let Reply::Usage(usage) = leader.call_blocking(&Request::Usage, ATTEMPT_TIMEOUT, deadline)??
+        while let Ok(Ok(Reply::Usage(usage))) =
+            leader.call_blocking(&Request::Usage, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)
             && usage.abandoned_chains.is_some_and(|known| known < total)
         {
             ensure!(Instant::now() < deadline, "the leader of volume {volume} gets no chain table");

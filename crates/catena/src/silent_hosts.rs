@@ -31,8 +31,13 @@ fn host_of(session: &SilentSession) -> String {
     session.address.map_or_else(|| session.client.to_string(), |address| address.to_canonical().to_string())
 }
 
-fn sessions_of(cluster: &Cluster, status: &Status, volume: u32) -> Result<Vec<SilentSession>> {
-    let (leader, deadline) = (cluster.meta(status, volume)?, Instant::now() + TIMEOUT);
+fn sessions_of(
+    cluster: &Cluster,
+    status: &Status,
+    volume: u32,
+    limit: Duration,
+) -> Result<Vec<SilentSession>> {
+    let (leader, deadline) = (cluster.meta(status, volume)?, Instant::now() + limit);
     match leader.call_blocking(&Request::SilentSessions, ATTEMPT_TIMEOUT, deadline)?? {
         Reply::SilentSessions(sessions) => Ok(sessions),
         other => bail!("the meta server answered {other:?}"),
@@ -56,7 +61,11 @@ fn by_host(sessions: impl IntoIterator<Item = SilentSession>) -> Vec<SilentHost>
 /// Leaves out the volumes that do not answer, which the status reports anyway.
 pub fn fetch(cluster: &Cluster, status: &Status) -> Vec<SilentHost> {
     let leaders = status.metas.iter().filter(|meta| meta.usage.is_some_and(|it| it.expired_sessions > 0));
-    by_host(leaders.flat_map(|meta| sessions_of(cluster, status, meta.volume).unwrap_or_default()))
+    by_host(
+        leaders.flat_map(|meta| {
+            sessions_of(cluster, status, meta.volume, 2 * ATTEMPT_TIMEOUT).unwrap_or_default()
+        }),
+    )
 }
 
 /// Empty unless a host keeps files.
@@ -75,7 +84,7 @@ pub fn render(hosts: &[SilentHost]) -> String {
 pub fn forget(cluster: &Cluster, host: &str, output: Output) -> Result<()> {
     let (status, mut own) = (cluster.status()?, Vec::new());
     for volume in volumes(&status)? {
-        let all = sessions_of(cluster, &status, volume).with_context(|| {
+        let all = sessions_of(cluster, &status, volume, TIMEOUT).with_context(|| {
             format!("nothing was changed: cannot list the silent hosts of volume {volume}")
         })?;
         own.extend(all.into_iter().filter(|it| host_of(it) == host).map(|session| (volume, session)));
