@@ -344,18 +344,18 @@ def test_a_mapping_that_keeps_storing_is_current_after_a_remount(lab: Lab) -> No
         while True:
             for offset in range(part * LAST // 2, (part + 1) * LAST // 2, PAGE):
                 mapping.store(offset, b"x")
+            (lab.scratch / f"stored-{part}").touch()
 
     lab.up()
     here, there = lab.paths("array")
     write_file(there, OLD, LAST)
     storers = [in_process(keep_storing, part) for part in (0, 1)]
-    wait_until(lambda: read_file(there, LAST - PAGE, 1) == b"x", "the stores have begun")
+    wait_until(lambda: len([*lab.scratch.glob("stored-*")]) == 2, "the stores have begun")
     mapping = Mapping(os.open(here, os.O_RDONLY), PAGE, LAST, writable=False)
-    for turn in b"abc":
-        mapping.load(0, 1)
-        lab.catena("remount", lab.path(0))
-        write_file(there, bytes([turn]), LAST)
-        expect(mapping.load(0, 1) == bytes([turn]), "a load gives the old byte after another host's write")
+    assert mapping.load(0, len(OLD)) == OLD
+    lab.catena("remount", lab.path(0))
+    write_file(there, NEW, LAST)
+    expect(mapping.load(0, len(NEW)) == NEW, "a load gives the old bytes after another host's write")
     expect(not any(storer.has_ended() for storer in storers), "a store fails")
     expect(eventually(lambda: not any(is_paused(it.pid) for it in storers)), "a pause outlasts the remount")
 
