@@ -177,17 +177,14 @@ fn a_follower_is_told_once_that_the_file_was_cut() {
     let mut rig = Rig::new();
     let inode = rig.make_written("file", 2 * CHUNK);
     rig.info(B, Operation::FollowSize { inode });
-    let was_cut = |size| {
-        rig.call(A, truncate(inode, size)).unwrap();
-        rig.notices(B);
-        rig.peer(B).behaviour = Behaviour::Manual;
+    rig.call(A, truncate(inode, CHUNK)).unwrap();
+    rig.notices(B);
+    rig.peer(B).behaviour = Behaviour::Manual;
+    for expected in [true, false] {
         rig.send(A, Operation::AnnounceSize { inode, end: None });
-        let [Notice::SizeChanged { serial, was_cut, .. }] = rig.notices(B)[..] else {
-            panic!("not told once")
-        };
+        let notices = rig.notices(B);
+        let [Notice::SizeChanged { serial, was_cut, .. }] = notices[..] else { panic!("{notices:?}") };
+        assert_eq!(was_cut, expected);
         rig.call(B, Operation::ConfirmSize { inode, query: serial, follows: true }).unwrap();
-        rig.peer(B).behaviour = Behaviour::Cooperative;
-        was_cut
-    };
-    assert_eq!([CHUNK, 3 * CHUNK, 0].map(was_cut), [true, false, true]);
+    }
 }
