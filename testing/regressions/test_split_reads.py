@@ -20,7 +20,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     summary,
     wait_until,
     write_file,
@@ -99,7 +98,6 @@ def test_an_asynchronous_split_read_has_one_version_across_a_takeover(
         process.result()
 
 
-@known_issue("unseen-calls-are-split")
 def test_an_asynchronous_vector_of_tiny_segments_gets_one_version(lab: Lab) -> None:
     up(lab, count := 512, mounts=3)
     here, there, _ = lab.paths("file")
@@ -108,7 +106,7 @@ def test_an_asynchronous_vector_of_tiny_segments_gets_one_version(lab: Lab) -> N
     first, read_vector = MIB - count // 2, 7
     vector = (ctypes.c_size_t * 2 * count)(*((address(buffer) + first + index, 1) for index in range(count)))
     reading = in_thread(lambda: AsyncIo(read_vector, descriptor, vector, 0).wait())
-    eventually(lambda: buffer[first] == ord("o"), 40)
+    eventually(lambda: buffer[first] == ord("o"), 3)
     write_file(there, b"c" * count, 0)
     lab.signal(signal.SIGCONT, "mount-2")
     expect_whole_chunks(buffer[first : first + reading.result()], count, 0)

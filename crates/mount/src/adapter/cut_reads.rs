@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use catena_client::{Handle, InodeId};
 use rustix::io::{Errno, Result};
 
@@ -17,6 +18,7 @@ use crate::kernel::least_sizes::{LeastSizes, Reader, Since, Survey};
 use crate::kernel::sizes::Shown;
 use crate::split::Part;
 use crate::split::callers::may_be_asynchronous;
+use crate::split::steps::length_of;
 use crate::split::surveys::{Undecided, process_group};
 
 /// A size that the kernel has had, and the [epoch](crate::kernel::sizes::RememberedSize::epoch) before that.
@@ -24,6 +26,12 @@ use crate::split::surveys::{Undecided, process_group};
 struct Measured {
     size: u64,
     epoch: u64,
+}
+
+/// Whether a request that has been `filled` so needs [`Adapter::refuse_if_cut`].
+pub(super) fn may_be_cut(part: &Part, least_size: Option<u64>, filled: &[Bytes]) -> bool {
+    least_size.is_some_and(|size| size <= part.bytes().end)
+        && length_of(filled) == part.transfer.size as usize
 }
 
 impl Adapter {

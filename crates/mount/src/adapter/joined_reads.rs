@@ -3,10 +3,11 @@
 use std::fs::File;
 use std::ops::Range;
 
-use bytes::Bytes;
 use catena_client::{Handle, InodeId, ReadKind};
 use rustix::io::{Errno, Result};
 
+use super::cut_reads::may_be_cut;
+use super::gathered_reads::Earlier;
 use super::{Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::MAX_DATA_BYTES;
@@ -28,7 +29,7 @@ impl Adapter {
     }
 
     /// Call when a read has failed. If a handover has suspended it, its later parts are then suspended too.
-    fn keep_place(&self, part: Part, call: &Call) {
+    pub(super) fn keep_place(&self, part: Part, call: &Call) {
         if call.may_be_part && call.suspended_by().is_some() {
             self.split.queue.keep_place(part);
         }
@@ -69,34 +70,52 @@ impl Adapter {
             && !self.client.is_immutable(InodeId(part.header.node));
         // The kernel would turn the error of a synchronous call's later part into a short count.
         let may_end_early = || !split.is_busy(&part);
-        // A short request is seldom a part. One that meets the end of the file needs no look at its caller.
+        let seam = split.seams.before(&part);
         let mut alone = None;
-        if progress.is_none() && !(split.limits.gathers(&part) && (may_tear || may_end_early())) {
-            let filled = self.read_alone(part, call, memory)?;
-            if !may_tear || filled.length() < size as usize {
-                return Ok(filled);
+        if progress.is_none() && seam.is_none() {
+            let is_long = split.limits.is_long(size);
+            if !(may_tear || (is_long && may_end_early())) {
+                return self.read_alone(part, call, memory);
             }
-            alone = Some(ReadData::uncharged(filled.parts));
+            // A short request is seldom a part. One that meets the end of the file needs no look at its caller.
+            if !(is_long || (call.may_be_part && split.queue.has_follower(&part))) {
+                let filled = self.fetch(part, part.bytes(), call, memory)?;
+                if filled.length() < size as usize {
+                    self.leave_queue(&part, call);
+                    return Ok(filled);
+                }
+                alone = Some(ReadData::uncharged(filled.parts));
+            }
         }
-        match (split.look(&self.inspections, part, &Hints::default()), alone) {
-            (Seen::Waiting(waiting), _) => {
+        let submission = match split.look(&self.inspections, part, &Hints::default()) {
+            Seen::Waiting(waiting) => {
                 split.queue.leave(&part);
                 let reader = self.begin_reading(part, &waiting, call, memory)?;
-                self.read_on(part, Progress::new(&part, &waiting), reader, call, memory)
+                return self.read_on(part, Progress::new(&part, &waiting), reader, call, memory);
             }
-            (_, Some(filled)) => Ok(filled),
-            (Seen::NotFound(Submission::Pinning), None) if may_tear => Err(Errno::IO),
-            (Seen::NotFound(_), None) if may_tear && !is_synchronous(&part) => {
-                self.read_for_followers(part, call, memory)
-            }
-            (_, None) => self.read_alone(part, call, memory),
+            Seen::NotFound(submission) => Some(submission),
+            Seen::Whole => None,
+        };
+        let is_submitting = matches!(submission, Some(Submission::Pinning | Submission::QueueFull));
+        if !is_synchronous(&part) && (seam.is_some() || (may_tear && submission.is_some())) {
+            return self.read_for_followers(part, Earlier { seam, alone }, is_submitting, call, memory);
+        }
+        self.leave_queue(&part, call);
+        match alone {
+            Some(filled) => Ok(filled),
+            None if is_submitting && may_tear => Err(Errno::IO),
+            None => self.fetch(part, part.bytes(), call, memory),
+        }
+    }
+
+    fn leave_queue(&self, part: &Part, call: &Call) {
+        if call.may_be_part {
+            self.split.queue.leave(part);
         }
     }
 
     fn read_alone(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
-        if call.may_be_part {
-            self.split.queue.leave(&part);
-        }
+        self.leave_queue(&part, call);
         self.fetch(part, part.bytes(), call, memory)
     }
 
@@ -213,57 +232,4 @@ impl Adapter {
         self.split.progress.advance(progress, &part, next, Some(reader));
         filled
     }
-
-    fn read_for_followers(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
-        self.await_queue(InodeId(part.header.node), || !call.interrupt.is_raised());
-        if call.interrupt.is_raised() {
-            return Err(Errno::INTR);
-        }
-        let followers = self.split.queue.gather(&part, |_| ());
-        let parts = Vec::from_iter([part].into_iter().chain(followers.iter().map(|it| it.part)));
-        let end = parts[followers.len()].bytes().end;
-        let mut reader = StepReader::new(part.transfer.offset..end);
-        if followers.is_empty() {
-            return self.read_step(part, &mut reader, call, memory);
-        }
-        let least_sizes =
-            Vec::from_iter(followers.iter().map(|it| it.least_size.or_else(|| self.least_size(&it.part))));
-        let own = self.read_gathered(&parts, &mut reader, call, memory);
-        let own = own.inspect_err(|_| self.keep_place(part, call))?;
-        for (index, follower) in followers.into_iter().enumerate() {
-            let bytes = self.read_gathered(&parts[index + 1..], &mut reader, call, memory)?;
-            let least_size = least_sizes[index];
-            let verdict = if may_be_cut(&follower.part, least_size, &bytes) {
-                self.refuse_if_cut(&follower.part)
-            } else {
-                Ok(())
-            };
-            follower.finish(verdict.map(|()| bytes));
-        }
-        Ok(ReadData::uncharged(own))
-    }
-
-    /// The bytes for the first of an asynchronous call's remaining `parts`.
-    fn read_gathered(
-        &self,
-        parts: &[Part],
-        reader: &mut StepReader,
-        call: &mut Call,
-        memory: &Memory,
-    ) -> Result<Vec<Bytes>> {
-        let fetches = length_of(reader.ahead().0) < parts[0].transfer.size as usize && !reader.ahead().1;
-        let first = self.read_step(parts[0], reader, call, memory)?.parts;
-        if fetches {
-            // Once any part has been answered, the others must be too.
-            call.outlast_handovers().then_some(()).ok_or(Errno::INTR)?;
-            let (ahead, is_complete) = reader.ahead();
-            self.split.answers.decide(parts.iter().copied(), [&first, ahead].concat(), is_complete);
-        }
-        Ok(first)
-    }
-}
-
-fn may_be_cut(part: &Part, least_size: Option<u64>, filled: &[Bytes]) -> bool {
-    least_size.is_some_and(|size| size <= part.bytes().end)
-        && length_of(filled) == part.transfer.size as usize
 }

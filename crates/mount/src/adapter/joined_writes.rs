@@ -26,6 +26,7 @@ use crate::split::unfinished::Fate;
 use crate::split::{MAX_WAIT_FOR_CALLER, Part};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const WAIT_FOR_ROOM: Duration = Duration::from_millis(10);
 
 /// One request's work on a split write.
 struct Joining<'work> {
@@ -179,7 +180,9 @@ impl<'work> Joining<'work> {
         let may_go_on = adapter.split.limits.may_go_on(part.transfer.size);
         let may_be_append = (may_go_on || earlier.is_some()) && adapter.may_be_append(node, &part);
         let is_step = u64::from(part.transfer.size) == MAX_STEP && part.bytes().end.is_multiple_of(CHUNK);
-        let needs_look = earlier.is_some()
+        let is_begun = adapter.split.queue.written_of(&part).inspect(|&it| self.written.set(it)).is_some();
+        let needs_look = is_begun
+            || earlier.is_some()
             || (may_go_on && (may_be_append || !is_step || self.may_end_by(part.bytes().end)?));
         let (began, caller_waits) =
             (Instant::now(), needs_look && part.bytes().end > adapter.highest_size(node));
@@ -194,12 +197,25 @@ impl<'work> Joining<'work> {
             };
             let planned = {
                 let (place, kind) = (LazyCell::new(|| self.place()), LazyCell::new(|| self.seen_kind(part)));
-                plan(Facts { caller, earlier, may_be_append }, || *place, || *kind)
+                plan(Facts { caller, earlier, may_be_append, is_begun }, || *place, || *kind)
             };
             return match (planned, seen) {
                 (Plan::Wait, _) if !is_last_look => {
                     std::thread::sleep(POLL_INTERVAL);
                     continue;
+                }
+                (Plan::Overwrite, Seen::NotFound(Submission::QueueFull)) if self.lacks_rest_of_chunk() => {
+                    // Other requests make room when they end, however long an outage keeps them.
+                    let is_stuck =
+                        adapter.sizes.queue.in_flight() <= adapter.split.queue.ungathered_writes() as u64;
+                    if !(self.call.interrupt.is_raised() || (is_last_look && is_stuck)) {
+                        std::thread::sleep(WAIT_FOR_ROOM);
+                        continue;
+                    }
+                    tracing::warn!(
+                        "a write fails with EIO, because the kernel's queue has no room for the rest of its chunk"
+                    );
+                    self.serve_with_followers(Plan::Fail(Errno::IO), Submission::QueueFull, reply)
                 }
                 (Plan::Serve, Seen::Waiting(waiting)) => {
                     let progress = Progress::new(&part, self.caller.insert(waiting));
@@ -211,6 +227,13 @@ impl<'work> Joining<'work> {
                 (plan, _) => self.serve_with_followers(plan, Submission::Hidden, reply),
             };
         }
+    }
+
+    /// Whether the kernel may have yet to send bytes of the chunk in which this request ends.
+    fn lacks_rest_of_chunk(&self) -> bool {
+        self.adapter.await_queue(InodeId(self.part.header.node), || !self.call.interrupt.is_raised());
+        let end = self.adapter.split.queue.open_end(&self.part);
+        end.is_some_and(|end| end / CHUNK * CHUNK < self.part.bytes().end)
     }
 
     /// Serves a part of a synchronous call.
@@ -344,21 +367,27 @@ impl<'work> Joining<'work> {
                 split.unfinished.note(unfinished.insert(*last), None);
             }
         };
-        let mut followers = if may_have_followers {
-            split.queue.gather(&part, note_last)
+        let (mut followers, is_open) = if may_have_followers {
+            split.queue.gather(
+                &part,
+                plan == Plan::Overwrite && submission == Submission::QueueFull,
+                note_last,
+            )
         } else {
             note_last(&part);
-            Vec::new()
+            (Vec::new(), false)
         };
+        let is_alone =
+            followers.is_empty() && unfinished.is_none() && self.written.get() == part.transfer.offset;
         let outcome = match plan {
-            Plan::Overwrite | Plan::Join if followers.is_empty() && unfinished.is_none() => return Ok(false),
-            Plan::Overwrite => self.write_gathered(&mut followers, Some(WriteKind::Offset)),
+            Plan::Overwrite | Plan::Join if is_alone => return Ok(false),
+            Plan::Overwrite => self.write_gathered(&mut followers, Some(WriteKind::Offset), is_open),
             Plan::Join => {
                 let is_plain = !followers.is_empty() && self.seen_kind(part) == WriteKind::Offset;
-                self.write_gathered(&mut followers, is_plain.then_some(WriteKind::Offset))
+                self.write_gathered(&mut followers, is_plain.then_some(WriteKind::Offset), false)
             }
             Plan::Extend(otherwise) => self
-                .write_gathered(&mut followers, Some(WriteKind::Unknown))
+                .write_gathered(&mut followers, Some(WriteKind::Unknown), false)
                 .map_err(|errno| if errno == AMBIGUOUS { otherwise } else { errno }),
             Plan::Fail(errno) => Err(errno),
             Plan::Wait | Plan::Serve => Err(Errno::IO),
@@ -371,15 +400,27 @@ impl<'work> Joining<'work> {
             (Some(last), Err(AMBIGUOUS)) => split.unfinished.note(&last, Some(Fate::Refused)),
             (Some(last), Err(_)) => split.unfinished.note(&last, Some(Fate::Failed)),
         }
+        // The followers get their requests back before they wake.
+        self.received.truncate(1);
         let outcome_of = |part: Part| if part.bytes().end <= self.written.get() { Ok(()) } else { outcome };
         for follower in followers {
-            let outcome = outcome_of(follower.part);
-            follower.finish(outcome.map(|()| Vec::new()));
+            match outcome_of(follower.part) {
+                Ok(()) if follower.part.bytes().end > self.written.get() => {
+                    follower.give_back(self.written.get())
+                }
+                outcome => follower.finish(outcome.map(|()| Vec::new())),
+            }
         }
         outcome_of(part).map(|()| reply(part.transfer.size)).map(|()| true)
     }
 
-    fn write_gathered(&mut self, followers: &mut Vec<Follower>, kind: Option<WriteKind>) -> Result<()> {
+    /// If the call `is_open`, only its whole chunks are written. Their answers make room for its further parts.
+    fn write_gathered(
+        &mut self,
+        followers: &mut Vec<Follower>,
+        kind: Option<WriteKind>,
+        mut is_open: bool,
+    ) -> Result<()> {
         let Self { adapter, node, part, .. } = *self;
         for follower in followers.iter() {
             self.received.push((follower.part.bytes(), follower.held.clone().ok_or(Errno::NOMEM)?));
@@ -394,12 +435,14 @@ impl<'work> Joining<'work> {
                 !adapter.may_be_append(node, &it.part) || self.seen_kind(it.part) == WriteKind::Offset
             };
             let count = followers.iter().take_while(goes_on).count();
+            is_open &= count == followers.len();
             // The others get their requests back before they wake.
             self.received.truncate(1 + count);
             followers.truncate(count);
         }
         let last = followers.last().map_or(part, |last| last.part);
-        let steps = steps(part.bytes().start..last.bytes().end);
+        let end = if is_open { last.bytes().end / CHUNK * CHUNK } else { last.bytes().end };
+        let steps = steps(self.written.get()..end.max(part.bytes().end));
         let kind = match &steps[..] {
             [first, _, ..] if kind.is_none() => {
                 Some(adapter.classify_joined(node, &part.for_bytes(first), &self.assemble(first)?.bytes))

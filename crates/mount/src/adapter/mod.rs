@@ -11,6 +11,7 @@ mod copy;
 mod cut_reads;
 mod deleted;
 mod discards;
+mod gathered_reads;
 mod grafts;
 mod immutable;
 mod inherited;

@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 
 const MAX_GROUPS: usize = 64;
 const MAX_SURVEYS: usize = 8;
+/// Keeps the record for a successor small.
+const MAX_UNDECIDED: usize = 256;
 const MAX_THREADS: usize = 1024;
 
 /// One node's least sizes.
@@ -192,7 +194,9 @@ impl LeastSizes {
     }
 
     pub fn add_survey(&mut self, survey: Survey) {
-        let Some(readers) = &mut self.readers else { return };
+        let Some(readers) = self.readers.as_mut().filter(|_| survey.undecided.len() <= MAX_UNDECIDED) else {
+            return;
+        };
         let surveys = &mut readers.surveyed.surveys;
         if survey.undecided.is_empty() {
             // The one before still counts for the requests that have just been received.

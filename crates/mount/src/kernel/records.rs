@@ -31,6 +31,7 @@ pub const READ_AHEAD_SETTING: Kind = Kind(26);
 pub const SPLIT_CALL: Kind = Kind(50);
 pub const UNFINISHED_WRITE: Kind = Kind(57);
 pub const READ_ANSWER: Kind = Kind(58);
+pub const READ_SEAM: Kind = Kind(130);
 /// Only release 0.3.0 writes these, and they are of no use to a successor.
 pub const FINISHED_COPY: Kind = Kind(62);
 pub const DISCARD: Kind = Kind(100);

@@ -91,6 +91,13 @@ impl SplitCalls {
         {
             return seen;
         }
+        if !part.is_write()
+            && !is_synchronous(&part)
+            && !limits.is_long(part.transfer.size)
+            && let Some(Some(seen)) = self.glance(&part, |call| limits.judge_short_read(call, &part))
+        {
+            return seen;
+        }
         self.inspect_patiently(inspections, part, hints)
     }
 
@@ -242,6 +249,22 @@ impl PartLimits {
             let needs_entry = hints.may_be_append && self.is_full(part.transfer.size);
             (!needs_entry).then_some(Seen::NotFound(Submission::Hidden))
         }
+    }
+
+    /// Spares most short reads an inspection, although each may be a part of an asynchronous vector of tiny segments.
+    fn judge_short_read(self, call: SystemCall, part: &Part) -> Option<Seen> {
+        let (thread, Range { start, end }) = (part.header.pid, part.bytes());
+        let has_submitted = match call {
+            SystemCall::Read { offset: Some(offset), buffer: Source::Buffer { length, .. }, .. }
+                if (offset, length) == (start, end - start) =>
+            {
+                return Some(Seen::Whole);
+            }
+            _ if self.may_split(call, part) => false,
+            SystemCall::IoSubmit(_) | SystemCall::OnRing => Activity::of(thread, true) == Activity::Asleep,
+            _ => !caller::is_io_uring_worker(thread) || Activity::of(thread, true) == Activity::Asleep,
+        };
+        has_submitted.then_some(Seen::NotFound(Submission::Finished))
     }
 
     fn may_split(self, call: SystemCall, part: &Part) -> bool {

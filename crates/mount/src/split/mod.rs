@@ -8,6 +8,7 @@
 //!   a read's are kept for it. [`progress`] remembers how far such a call has been served.
 //! - An asynchronous call sends all its parts at once. The first gathers the others from the [`queue`].
 //! - If neither works, [`unfinished`] remembers a write for the parts that may follow. [`plan`] decides what becomes of each.
+//!   A read leaves a [seam](seams) for them.
 //!
 //! Invariants:
 //! - No part of a write is answered before its bytes have been written.
@@ -21,6 +22,7 @@ mod long_writes;
 pub mod plan;
 pub mod progress;
 pub mod queue;
+pub mod seams;
 pub mod steps;
 pub mod submission;
 pub mod surveys;
@@ -39,6 +41,7 @@ use self::glances::Glances;
 use self::long_writes::LongWrites;
 use self::progress::ProgressTable;
 use self::queue::Queue;
+use self::seams::Seams;
 use self::steps::MAX_STEP;
 use self::unfinished::UnfinishedWrites;
 use crate::fuse::abi::{InHeader, READ_LOCKOWNER, TransferIn, WRITE_CACHE, opcode};
@@ -56,6 +59,7 @@ pub struct SplitCalls {
     pub queue: Queue,
     pub unfinished: UnfinishedWrites,
     pub answers: Answers,
+    pub seams: Seams,
     pub kills: Kills,
     /// The threads that were last seen to compute while their request was in flight.
     busy_threads: Mutex<HashSet<u32>>,
@@ -72,6 +76,7 @@ impl SplitCalls {
             queue: Queue::new(limits),
             unfinished: UnfinishedWrites::restore(records)?,
             answers: Answers::restore(records, |request| device.reclaim(request))?,
+            seams: Seams::restore(records)?,
             kills: Kills::default(),
             busy_threads: Mutex::default(),
             glances: Glances::new(device.clone()),
@@ -80,7 +85,7 @@ impl SplitCalls {
 
     /// A write that gathers its parts needs requests to be received.
     pub fn delays_handover(&self) -> bool {
-        self.queue.has_ungathered_write()
+        self.queue.ungathered_writes() > 0
     }
 
     /// Call for each part that a predecessor has left unanswered, before any request is served.
@@ -110,12 +115,14 @@ impl SplitCalls {
     pub fn forget(&self, request: InHeader) {
         self.progress.forget_if_finished(request);
         self.answers.forget(request.unique);
+        self.seams.forget(request.unique);
     }
 
     /// Forgets the calls through a handle that has been released.
     pub fn release(&self, handle: u64) {
         self.progress.release(handle);
         self.queue.release(handle);
+        self.seams.release(handle);
         self.unfinished.forget(handle);
     }
 }
@@ -211,9 +218,10 @@ impl PartLimits {
         self.may_go_on(size) && self.is_full(size.saturating_mul(2))
     }
 
-    /// Whether the next parts are awaited, if this one is asynchronous. That would cost a short read more than the read does.
+    /// Whether the next parts are awaited, if this one is asynchronous.
     pub fn gathers(self, part: &Part) -> bool {
-        self.may_go_on(part.transfer.size) && (part.is_write() || self.is_long(part.transfer.size))
+        self.may_go_on(part.transfer.size)
+            && (part.is_write() || self.is_long(part.transfer.size) || !callers::is_synchronous(part))
     }
 }
 

@@ -50,6 +50,12 @@ struct Entry {
     held: Option<Arc<HeldRequest>>,
     may_be_early: bool,
     least_size: Option<u64>,
+    /// The kernel has sent a later read or write of its thread, and so all of its own call.
+    has_later_request: bool,
+    /// It is gathered, and the part after it must wait for its outcome.
+    holds_next: bool,
+    /// The offset up to which a leader has written its bytes.
+    written: Option<u64>,
     /// See [`Queue::keep_place`].
     is_suspended: bool,
     stage: Stage,
@@ -97,11 +103,16 @@ impl State {
 
     fn insert(&mut self, part: Part, may_be_early: bool) {
         self.last_request = self.last_request.max(part.header.number());
+        let has_later_request =
+            self.of_thread(&part).any(|it| it.part.header.number() > part.header.number());
         let entry = Entry {
             part,
             held: None,
             may_be_early,
             least_size: None,
+            has_later_request,
+            holds_next: false,
+            written: None,
             is_suspended: false,
             stage: Stage::Unserved,
         };
@@ -134,6 +145,9 @@ impl Queue {
         state.receivers.retain(|watch| watch.index != slot.index);
         let part = Part::of(request?)?;
         state.last_request = state.last_request.max(part.header.number());
+        for earlier in state.of_thread(&part) {
+            earlier.has_later_request |= earlier.part.header.number() < part.header.number();
+        }
         if !part.is_write() && self.limits.is_long(part.transfer.size) {
             state.long_handles.insert(part.transfer.handle);
         }
@@ -183,7 +197,9 @@ impl Queue {
             self.changed.notify_all();
         }
         let turn = loop {
-            let before = state.unserved(part).find(|earlier| self.is_followed_by(&earlier.part, part));
+            let is_in_the_way = |it: &&mut Entry| it.holds_next || matches!(it.stage, Stage::Unserved);
+            let before =
+                state.of_thread(part).filter(is_in_the_way).find(|it| self.is_followed_by(&it.part, part));
             match (before.map(|it| it.is_suspended), state.entry(part).map(|entry| &entry.stage)) {
                 (_, Some(Stage::Served(outcome))) => break Turn::Served(outcome.clone()),
                 (None, Some(Stage::Unserved) | None) => break Turn::Lead,
@@ -199,9 +215,41 @@ impl Queue {
         turn
     }
 
-    /// Takes the parts after `leader`, in order. The kernel must have handed them all out. `note_last` gets the last part
-    /// before any further one can have its turn.
-    pub fn gather(&self, leader: &Part, note_last: impl FnOnce(&Part)) -> Vec<Follower<'_>> {
+    /// Whether the part after this one has been received, and waits.
+    pub fn has_follower(&self, part: &Part) -> bool {
+        self.state.lock().unserved(part).any(|later| self.is_followed_by(part, &later.part))
+    }
+
+    /// Where the parts from `leader` on end, if the kernel may have more of their call to send.
+    pub fn open_end(&self, leader: &Part) -> Option<u64> {
+        self.await_receivers.get().inspect(|wait| wait());
+        let (mut state, mut last) = (self.state.lock(), *leader);
+        while let Some(next) = state.unserved(leader).find(|later| self.is_followed_by(&last, &later.part)) {
+            last = next.part;
+        }
+        self.may_go_on(&mut state, &last).then(|| last.bytes().end)
+    }
+
+    fn may_go_on(&self, state: &mut State, last: &Part) -> bool {
+        self.limits.gathers(last) && state.entry(last).is_none_or(|entry| !entry.has_later_request)
+    }
+
+    /// The offset up to which an earlier leader has written this request's bytes.
+    pub fn written_of(&self, write: &Part) -> Option<u64> {
+        self.state.lock().entry(write)?.written
+    }
+
+    /// Takes the parts after `leader`, in order. The kernel must have handed out all that it has queued. `note_last` gets
+    /// the last part before any further one can have its turn.
+    ///
+    /// Also returns whether the call is *open*: its thread `is_submitting`, and may send more of it. The leader must then
+    /// [leave](Self::leave) by itself, and any further part waits until the last one has its outcome.
+    pub fn gather(
+        &self,
+        leader: &Part,
+        is_submitting: bool,
+        note_last: impl FnOnce(&Part),
+    ) -> (Vec<Follower<'_>>, bool) {
         self.await_receivers.get().inspect(|wait| wait());
         let (mut state, mut last, mut followers) = (self.state.lock(), *leader, Vec::new());
         while let Some(next) = state.unserved(leader).find(|later| self.is_followed_by(&last, &later.part)) {
@@ -215,6 +263,8 @@ impl Queue {
             });
         }
         note_last(&last);
+        let is_open = is_submitting && self.may_go_on(&mut state, &last);
+        state.entry(&last).into_iter().for_each(|entry| entry.holds_next = is_open);
         if !leader.is_write() && last.bytes().end - leader.bytes().start >= self.limits.shortest_cut() {
             state.long_handles.insert(leader.transfer.handle);
         }
@@ -228,8 +278,10 @@ impl Queue {
             follower.held = state.entry(&follower.part).and_then(|entry| entry.held.clone());
         }
         drop(state);
-        self.leave(leader);
-        followers
+        if !is_open {
+            self.leave(leader);
+        }
+        (followers, is_open)
     }
 
     /// For a read that a handover has suspended, or that a predecessor has left. Its later parts are not served without it.
@@ -270,9 +322,14 @@ impl Queue {
             || (is_inherited && read.header.number() <= state.last_inherited.unwrap_or(last))
     }
 
-    pub(super) fn has_ungathered_write(&self) -> bool {
+    pub fn ungathered_writes(&self) -> usize {
         let state = self.state.lock();
-        state.entries.values().flatten().any(|it| it.part.is_write() && matches!(it.stage, Stage::Unserved))
+        state
+            .entries
+            .values()
+            .flatten()
+            .filter(|it| it.part.is_write() && matches!(it.stage, Stage::Unserved))
+            .count()
     }
 
     pub(super) fn release(&self, handle: u64) {
@@ -286,6 +343,13 @@ impl Follower<'_> {
     pub fn finish(mut self, outcome: Result<Vec<Bytes>>) {
         self.outcome = Some(outcome);
     }
+
+    /// Leaves a write to its own thread. Any of its bytes before `written` have been stored.
+    pub fn give_back(self, written: u64) {
+        if written > self.part.transfer.offset {
+            self.queue.state.lock().entry(&self.part).into_iter().for_each(|it| it.written = Some(written));
+        }
+    }
 }
 
 impl Drop for Follower<'_> {
@@ -293,6 +357,7 @@ impl Drop for Follower<'_> {
         self.held = None;
         if let Some(entry) = self.queue.state.lock().entry(&self.part) {
             entry.stage = self.outcome.take().map_or(Stage::Unserved, Stage::Served);
+            entry.holds_next = false;
         }
         self.queue.changed.notify_all();
     }
