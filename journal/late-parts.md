@@ -15,6 +15,9 @@ The kernel holds 1,536 asynchronous requests, and a thread waits in `fuse_get_re
 | **Write up to the last whole chunk, even inside a part** | Chosen for writes. That part keeps its place, and leads the next ones. It waits for as long as other requests can make room, and gives `EIO` after 30 s only if the queue holds nothing but such waiting parts. That takes over 300 threads. |
 | **Answer at once, and check the next part** | Chosen for reads (`split/seams.rs`). The next part fetches the chunk's earlier bytes again, and gets `EAGAIN` only if they have changed. It also replaces the `EIO` for a read whose pages were 30 s late. |
 
+The first version tore chunks under load. Reading it showed two races, and the test went on failing until both were closed: a later part that overtook the next one made the call look complete, and a part that its leader
+had given back went on before the parts after it had been given back too.
+
 A separate read that begins where such a read ended looks like its next part, so it too can get `EAGAIN` beside an overwrite.
 
 ## Short reads

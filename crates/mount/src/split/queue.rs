@@ -50,8 +50,8 @@ struct Entry {
     held: Option<Arc<HeldRequest>>,
     may_be_early: bool,
     least_size: Option<u64>,
-    /// The kernel has sent a later read or write of its thread, and so all of its own call.
-    has_later_request: bool,
+    /// The lowest number among the later reads and writes of its thread that have been received.
+    next_request: u64,
     /// It is gathered, and the part after it must wait for its outcome.
     holds_next: bool,
     /// The offset up to which a leader has written its bytes.
@@ -103,14 +103,14 @@ impl State {
 
     fn insert(&mut self, part: Part, may_be_early: bool) {
         self.last_request = self.last_request.max(part.header.number());
-        let has_later_request =
-            self.of_thread(&part).any(|it| it.part.header.number() > part.header.number());
+        let numbers = self.of_thread(&part).map(|it| it.part.header.number());
+        let next_request = numbers.filter(|&it| it > part.header.number()).min().unwrap_or(u64::MAX);
         let entry = Entry {
             part,
             held: None,
             may_be_early,
             least_size: None,
-            has_later_request,
+            next_request,
             holds_next: false,
             written: None,
             is_suspended: false,
@@ -145,8 +145,8 @@ impl Queue {
         state.receivers.retain(|watch| watch.index != slot.index);
         let part = Part::of(request?)?;
         state.last_request = state.last_request.max(part.header.number());
-        for earlier in state.of_thread(&part) {
-            earlier.has_later_request |= earlier.part.header.number() < part.header.number();
+        for earlier in state.of_thread(&part).filter(|it| it.part.header.number() < part.header.number()) {
+            earlier.next_request = earlier.next_request.min(part.header.number());
         }
         if !part.is_write() && self.limits.is_long(part.transfer.size) {
             state.long_handles.insert(part.transfer.handle);
@@ -200,9 +200,11 @@ impl Queue {
             let is_in_the_way = |it: &&mut Entry| it.holds_next || matches!(it.stage, Stage::Unserved);
             let before =
                 state.of_thread(part).filter(is_in_the_way).find(|it| self.is_followed_by(&it.part, part));
-            match (before.map(|it| it.is_suspended), state.entry(part).map(|entry| &entry.stage)) {
+            let before = before.map(|it| it.is_suspended);
+            let is_next_taken = before.is_none() && self.has_gathered_follower(&mut state, part);
+            match (before, state.entry(part).map(|entry| &entry.stage)) {
                 (_, Some(Stage::Served(outcome))) => break Turn::Served(outcome.clone()),
-                (None, Some(Stage::Unserved) | None) => break Turn::Lead,
+                (None, Some(Stage::Unserved) | None) if !is_next_taken => break Turn::Lead,
                 (Some(true), _) if is_interrupted() => return Turn::Served(Err(Errno::INTR)),
                 _ => _ = self.changed.wait_for(&mut state, POLL_INTERVAL),
             }
@@ -215,6 +217,19 @@ impl Queue {
         turn
     }
 
+    /// A leader gives its followers back one by one, and none must go on without those after it.
+    fn has_gathered_follower(&self, state: &mut State, part: &Part) -> bool {
+        let mut last = *part;
+        while let Some(next) = state.of_thread(part).find(|later| self.is_followed_by(&last, &later.part)) {
+            match next.stage {
+                Stage::Unserved => last = next.part,
+                Stage::Gathered => return true,
+                Stage::Served(_) => break,
+            }
+        }
+        false
+    }
+
     /// Whether the part after this one has been received, and waits.
     pub fn has_follower(&self, part: &Part) -> bool {
         self.state.lock().unserved(part).any(|later| self.is_followed_by(part, &later.part))
@@ -222,16 +237,24 @@ impl Queue {
 
     /// Where the parts from `leader` on end, if the kernel may have more of their call to send.
     pub fn open_end(&self, leader: &Part) -> Option<u64> {
-        self.await_receivers.get().inspect(|wait| wait());
+        let received = self.await_earlier_requests();
         let (mut state, mut last) = (self.state.lock(), *leader);
         while let Some(next) = state.unserved(leader).find(|later| self.is_followed_by(&last, &later.part)) {
             last = next.part;
         }
-        self.may_go_on(&mut state, &last).then(|| last.bytes().end)
+        self.may_go_on(&mut state, &last, received).then(|| last.bytes().end)
     }
 
-    fn may_go_on(&self, state: &mut State, last: &Part) -> bool {
-        self.limits.gathers(last) && state.entry(last).is_none_or(|entry| !entry.has_later_request)
+    /// Returns a number up to which every request has been received. Later ones can overtake each other.
+    fn await_earlier_requests(&self) -> u64 {
+        let received = self.state.lock().last_request;
+        self.await_receivers.get().inspect(|wait| wait());
+        received
+    }
+
+    /// A call is complete if its thread has gone on to a request that is not its next part.
+    fn may_go_on(&self, state: &mut State, last: &Part, received: u64) -> bool {
+        self.limits.gathers(last) && state.entry(last).is_none_or(|entry| entry.next_request > received)
     }
 
     /// The offset up to which an earlier leader has written this request's bytes.
@@ -250,7 +273,7 @@ impl Queue {
         is_submitting: bool,
         note_last: impl FnOnce(&Part),
     ) -> (Vec<Follower<'_>>, bool) {
-        self.await_receivers.get().inspect(|wait| wait());
+        let received = self.await_earlier_requests();
         let (mut state, mut last, mut followers) = (self.state.lock(), *leader, Vec::new());
         while let Some(next) = state.unserved(leader).find(|later| self.is_followed_by(&last, &later.part)) {
             (next.stage, last) = (Stage::Gathered, next.part);
@@ -263,7 +286,7 @@ impl Queue {
             });
         }
         note_last(&last);
-        let is_open = is_submitting && self.may_go_on(&mut state, &last);
+        let is_open = is_submitting && self.may_go_on(&mut state, &last, received);
         state.entry(&last).into_iter().for_each(|entry| entry.holds_next = is_open);
         if !leader.is_write() && last.bytes().end - leader.bytes().start >= self.limits.shortest_cut() {
             state.long_handles.insert(leader.transfer.handle);
