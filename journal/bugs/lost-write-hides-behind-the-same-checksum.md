@@ -24,10 +24,10 @@ The index doubles, from 1.1 to 2.3 KB for each whole chunk, measured on 200,000 
 In [the training job](../cost-of-the-fixes.md), the servers now take 1.2 CPU-s for each GiB, where the previous release takes 0.8. That includes the other fixes.
 
 **Blocks that have no hash.** Only a comparison of the copies can show that a drive lost such a block's write. Below format level 7, a drive looks for one when it opens, and reports it.
-`catena upgrade finalise` then reads every copy, which gives it its hashes, and compares them. It refuses to reach level 7 while any chunk is corrupt, differs between its copies, or still has CRCs. So a finalised cluster has no such block.
+`catena upgrade finalise` then reads every copy, which gives it its hashes, and compares them. It refuses to reach level 7 while any chunk is corrupt, differs between its copies, or still has CRCs.
 
-Two cases are left to `catena fsck`, and both need a write that was lost under a release before 01a14f72. Such a block can be read before finalising. And if a scrub has already given every block its hash, no drive reports one, although the copies may differ.
-We did not compare all copies at every finalising, because that would take days on a large cluster that never had such a block.
+Three cases are left to `catena fsck --data`, and all need a drive that ignores flushes and a write that was lost under a release before 01a14f72. Such a block can be read before finalising. If a scrub has already given every block its hash, no drive reports one, although the copies may differ. And a drive that is away while the cluster is finalised reports nothing.
+We did not compare all copies at every finalising, because that would take days on a large cluster that never had such a block. Looking for one is a second pass over the index at each start below level 7, and its time was not measured.
 
 **Test.** `blocks_without_hashes_are_all_read_before_finalising` in `crates/catena/tests/files/compatibility/stores.rs`.
 `test_a_drive_that_loses_a_write_serves_no_old_block_that_has_the_same_checksum` and the test after it, in `testing/regressions/test_corrupt_blocks.py`, and `crates/chunks/src/tests/same_checksums.rs`.

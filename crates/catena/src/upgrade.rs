@@ -61,7 +61,7 @@ fn finalise(address: &Address, output: Output) -> Result<()> {
         step.report("reading every copy, because some blocks have no hash".to_owned());
         cluster.order(Admin::Finalise(Feature::Xxh3Checks.level()))?;
         compare_copies(address, cluster).context(
-            "the upgrade was not finalised, because some blocks are from a release that stored no hashes",
+            "the cluster stays at level 5 or 6, because some blocks are from a release that stored no hashes",
         )?;
     }
     cluster.order(Admin::Finalise(level))?;
@@ -100,7 +100,8 @@ fn compare_copies(address: &Address, cluster: &Cluster) -> Result<()> {
         let report = fsck::check(address, cluster, depth)?;
         ensure!(
             !report.findings.iter().any(|finding| matches!(finding.flaw, Flaw::Divergent | Flaw::Corrupt)),
-            "some chunks are corrupt, or differ between their copies; replace the files that `catena fsck --data` lists"
+            "some chunks are corrupt, or differ between their copies; replace the files that `catena fsck --data` lists, \
+             and delete the snapshots that have them"
         );
         ensure!(
             report.unchecked.is_empty(),

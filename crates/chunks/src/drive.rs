@@ -161,8 +161,9 @@ impl Drive {
         }
         engine.measure()?;
         let is_compared = engine.directory.format_level().allows(Feature::ComparedCopies);
-        let had_bare_crcs =
-            !is_compared && !engine.index.known_pages.is_partial && engine.index.has_bare_crcs()?;
+        let had_bare_crcs = !is_compared
+            && !engine.index.known_pages.is_partial
+            && engine.index.has_bare_crcs().unwrap_or(true);
         let engine = Arc::new(engine);
         Ok(Self {
             had_bare_crcs,

@@ -45,7 +45,9 @@ fn is_plainly_a_directory(text: &str) -> bool {
         return !(text.starts_with("//") && text.contains(':'));
     }
     let first = text.split('/').next().unwrap_or_default().to_lowercase();
-    let is_host = matches!(first.as_str(), "localhost" | "http" | "https") || first.matches('.').count() > 1;
+    let is_host = matches!(first.as_str(), "localhost" | "http" | "https")
+        || first.matches('.').count() > 1
+        || first.starts_with("etcd") && !text.contains('/');
     let is_plain = |letter: char| letter.is_alphanumeric() || "-_./".contains(letter);
     text == ".." || !text.is_empty() && !is_host && text.chars().all(is_plain)
 }
@@ -112,9 +114,14 @@ mod tests {
         }
         let without_scheme =
             ["https:/a:1", "https//a", "//a:1", "a:1?tls=/etc/etcd", "a:1/", "a,b,c", "10.0.0.1"];
-        for text in
-            without_scheme.into_iter().chain(["etcd.example.com", "localhost", "~/store", "$STORE", " /x"])
-        {
+        for text in without_scheme.into_iter().chain([
+            "etcd.example.com",
+            "etcd-0",
+            "localhost",
+            "~/store",
+            "$STORE",
+            " /x",
+        ]) {
             assert!(
                 text.parse::<Location>().is_err_and(|error| error.to_string().contains("https://")),
                 "{text}"

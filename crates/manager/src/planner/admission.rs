@@ -165,6 +165,14 @@ impl Planner {
                 &heartbeat,
                 self.fleet.servers.values().map(|it| &it.record).chain(arriving),
             );
+            if domain != heartbeat.domain {
+                info!(
+                    server = heartbeat.server,
+                    typed = heartbeat.domain,
+                    domain,
+                    "a server joins a domain that is spelt alike"
+                );
+            }
             batch.put(Record::Server(ServerRecord {
                 id,
                 name: heartbeat.server.clone(),
