@@ -43,7 +43,7 @@ const GIVE_WAY_FOR: Duration = Duration::from_secs(1);
 /// The standby may do no better, so a server gives way at most this often.
 const GIVE_WAY_INTERVAL: Duration = Duration::from_secs(20);
 
-/// One meta server: it stands by or leads, and passes requests to the current [`Term`].
+/// One meta server: it stands by or leads, and passes requests to the current term.
 pub struct Leadership {
     address: SocketAddr,
     role: Role,

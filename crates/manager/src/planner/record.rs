@@ -57,7 +57,7 @@ pub enum Record {
     Preallocated(u16, u64),
     /// The runs of versions that a trusted chain lacked when it resumed. Needs `Feature::SkippedVersions`.
     Skipped(ChainId, Vec<(Version, Version)>),
-    /// Until when a target's copies were [settled](super::settled). Needs `Feature::SettledFiles`.
+    /// Until when a target's copies were settled. Needs `Feature::SettledFiles`.
     Settled(TargetId, Departures),
 }
 
