@@ -28,9 +28,20 @@ Operators unmount those hosts once. Stored data of every format level still open
 ## What the check cannot see
 
 Suppose that 0.2.0 served a mount, 0.3.0 took it over, and no process of 0.2.0 is left, because it was a rollback or because the supervisor was killed and replaced. Nothing records that history.
-A file with two nodes, and a mount that has lost `syncfs`, are then refused when the new process inherits them. The supervisor runs the old program again.
+A file with two nodes is then refused when the new process inherits it, and the supervisor runs the old program again.
 Two leftovers cannot be recognised, if they have lasted through both upgrades. A shared lock still counts as exclusive, which can give a needless `EIO` after the lock is lost.
 A program that started under 01a14f72, the release before 0.2.0, is still unknown to meta.
+
+## What was run
+
+CI uses a stand-in that gives an old version. These ran once, with builds of the real releases. After each refusal the mount went on serving, and two descriptors of one file agreed.
+
+| History of the mount | A remount to 0.4.0 |
+|---|---|
+| Begun by 0.2.0, served by 0.3.0 | Refused before the handover |
+| Begun by 0.3.0, rolled back to 0.2.0 | Refused before the handover |
+| Begun by 01a14f72 with a file open through two nodes, upgraded twice, supervisor killed | Refused after the handover, and 0.3.0 served again |
+| Begun by 0.2.0, served by 0.3.0, supervisor killed | Accepted, as described above |
 
 ## What was deleted
 
@@ -39,5 +50,5 @@ A program that started under 01a14f72, the release before 0.2.0, is still unknow
 - In meta: the special cases for clients below format level 5, for a quota request that names no room, and for an older `catena trust`.
 - In the package: `postrm`, which moved the mounts in a downgrade to 0.2.0.
 
-We expected to delete two more things, and were wrong. Handles that must stop buffering also arise within one release, when a remount changes the setting.
+We expected to delete more, and were wrong. Handles that must stop buffering also arise within one release. The mark of a mount that has lost `syncfs` now also keeps 0.3.0 from buffering after a rollback.
 Meta's test for "an older client" was also true of a session that has not yet joined a new leader, so it stays, under that name.
