@@ -26,7 +26,10 @@ def test_an_older_releases_trust_does_not_make_an_unchecked_store_lead(lab: Lab)
 
     # Release 0.2.0 sends this for `--accept-data-loss`, which vouches for nothing.
     meta = lab.flag("meta-0", "--listen"), lab.credentials("admin"), "meta"
-    attempt(lambda: Connection(*meta, version=PROTOCOL_OF_0_2_0).call([AWAITED_WITNESSES, record(True)]))
+    Connection(*meta)  # This release is admitted.
+    request = [AWAITED_WITNESSES, record(True)]
+    outcome = attempt(lambda: Connection(*meta, version=PROTOCOL_OF_0_2_0).call(request))
+    expect(isinstance(outcome, OSError), f"that release's connection gives {outcome!r}")
     leads = eventually(lambda: "leading volume=0" in lab.log("meta-0"), 20)
     expect(not leads, "meta leads, although its store may have lost changes")
 

@@ -55,9 +55,11 @@ fn parent_of(process: &Path) -> Option<PathBuf> {
 
 /// A supervisor that is a container's first process also adopts other users' orphans, whose programs must not be run.
 fn is_serving_process(process: &Path) -> Option<bool> {
-    let is_ours = status_of(process, "Uid:")? == status_of(Path::new("/proc/self"), "Uid:")?;
+    if status_of(process, "Uid:")? != status_of(Path::new("/proc/self"), "Uid:")? {
+        return Some(false);
+    }
     let environment = std::fs::read(process.join("environ")).ok()?;
-    Some(is_ours && environment.split(|&byte| byte == 0).any(|it| it.starts_with(ROLE_VARIABLE.as_bytes())))
+    Some(environment.split(|&byte| byte == 0).any(|it| it.starts_with(ROLE_VARIABLE.as_bytes())))
 }
 
 /// The device and the inode of the process's program.
