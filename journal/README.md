@@ -182,6 +182,7 @@ that earlier entries use. These recur everywhere:
 | [Seen sizes](seen-sizes.md) | Keeping the kernel's size in step with truncates, and with what calls have seen |
 | [Cut reads](cut-reads.md) | Refusing an asynchronous read that the kernel has shortened to an old size |
 | [`syncfs` through the loop device](syncfs-through-the-loop-device.md) | Making `syncfs` wait for buffered writes before Linux 6.18 |
+| [Late parts](late-parts.md) | Keeping a split call whole when one of its parts comes late |
 
 ## Memory-mapped files
 

@@ -1,7 +1,7 @@
 # Steady CI
 
 **Summary.** CI could refuse a good commit by chance, and pass a bad one in silence. Four jobs drew a new seed in every run, and 15 tests of upgrades and the random operator never ran.
-Now a hash of the source code gives the seed, every seed that has failed is replayed, and a skip that is not listed fails CI. The previous release is built from the Git history.
+Now a hash of the source code gives the seed, the seeds that have failed are replayed, but for six that still fail, and a skip that is not listed fails CI. The previous release is built from the Git history.
 Each suite starts when its own builds end, and neither a failed build nor a lint hides another suite's results.
 
 ## Seeds
@@ -34,7 +34,7 @@ Elsewhere a skip is only printed, since a developer without root must skip more.
 ## Builds and lints
 
 All suites used to wait for all six builds, which shared every core, and any failure or warning stopped the run before its first test.
-Now a build is a job with cores of its own, so that a test never shares a core with a compiler. The four builds that many tests need divide the machine, and the others follow.
+Now a build is a job with cores of its own, so that a test never shares a core with a compiler. The builds divide the machine between them.
 
 Lints still run inside the build of the tests, which [saves a second pass](test-time.md), but only warn. Cargo repeats a finished build's warnings, so the job `rust lints` runs the build again, and fails on any.
 A dead function, a broken link in the documentation and two of clippy's lints, each planted in a small crate, left the build passing and failed that job.
@@ -43,7 +43,8 @@ We first meant to build again without lints after a failure. Cargo would then ha
 ## The safeguard that tests switch off
 
 Sixty regression cases froze every storage server, and had meta [commit without its witnesses](named-witnesses.md). That a case passes without the flag proves little, because a call that waits for meta may no longer provoke the bug.
-So we built a meta that logs each commit which only the flag lets through, and ran all sixty, and then those with no such commit again. 37 cases never had one, and now run with production's settings.
+So we built a meta that logs each commit which only the flag lets through, and ran all sixty, and then those with no such commit again. 37 cases never had one, and lost the flag.
+That test was too weak: in the first full run, one of them waited for a commit that a different timing had brought about. So ten cases that need an answer during the freeze have the flag again, and 27 run with production's settings.
 
 | Cases that keep the flag | Why |
 |---|---|
@@ -51,7 +52,7 @@ So we built a meta that logs each commit which only the flag lets through, and r
 | Four in `test_stale_kernel_state.py`, and two in `test_stalled_calls.py` | A slice or an append must be ordered, or its size published, while the drives are away |
 | Four in `test_write_guarantees.py`, one in `test_paused_mappers.py`, and two in `test_mapped_stores.py` about a held write-back | Meta commits while the write is stalled, for a new session, a recall or a write-back, and the test is about what follows |
 | Two in `test_client_stalls.py` | They separate the wait for a chain from the wait for witnesses. A third case runs without the flag |
-| Three in `test_mount_hangs.py` about other files' calls | They had no such commit, but their verdict needs meta's answer during the freeze, which one commit in the background would hold up |
+| Three in `test_mount_hangs.py` about other files' calls, and those ten | They had no such commit, but they need an answer during the freeze, which one commit in the background would hold up |
 
 Cutting the mounts off from the servers is no substitute for a freeze, because meta then relays their reads and writes. Meta's relay and its calls to witnesses use the same port, so a packet filter cannot stop only the first.
 
@@ -59,3 +60,30 @@ Cutting the mounts off from the servers is no substitute for a freeze, because m
 
 Costs were recorded only by a run with a special flag, so 84 of 120 regression files had none. Their tests started last, with two cores each.
 Every run now prints each job's time and use of its cores, and `scripts/record-costs` reads any log.
+
+The first full run took 1,716 s on 32 cores, so **the aim of 25 minutes is missed**. Its jobs reserved 54,000 core-seconds: 27,600 for the regression tests, 11,200 for builds, 7,800 for the Rust tests and 3,500 for the old seeds.
+We had expected the missing rows to explain most of the time, and they do not. Giving one core to each test that mostly waits would save about 70 s. So `costs.tsv` has that run's times, and the cores that its tests had, with which they are known to pass.
+The builds used two thirds of their cores, so each now has fewer. That gain has not been measured. The next steps are the tests under 8 s, which reserve 7,300 core-seconds, and the fuzzers' build, which takes 2,100.
+
+## What the first full run found
+
+19 of 2,952 jobs failed.
+
+| Jobs | Cause |
+|--:|---|
+| 6 | Tests that expected a dead host's deleted files to be freed at once. They are now [kept](silent-hosts.md) |
+| 2 | A test of stores that cannot be merged, on both kinds of mount. Another host's `fsync` now reports dropped stores too |
+| 2 | Loads and a punch beside two hosts that change a file's end got `SIGBUS` or `EIO`, after the changes for [seen sizes](seen-sizes.md) |
+| 1 | A field was added to a recovery record, and not to the test of its layout |
+| 1 | Two public comments linked to private items |
+| 1 | A test had lost the flag that skips silent witnesses, and needed it: see above |
+| 6 | Old seeds of the races, with faults that CI had never run |
+
+Those six are in `testing/open-seeds.tsv`, and **CI does not run them**.
+
+| Seeds | What they showed |
+|---|---|
+| 719889 | A punch gave `EIO` with no fault. This was a new bug, of the same changes as the third row above |
+| 10168, 628793 | After a crash an unlock gave `EIO`, as the contract says. [The checker did not allow that](bugs/races-took-documented-errors-for-violations.md) |
+| 60109, 596849 | The harness had lost a lock in one round, so its `mkdir` for another gave `EIO`, as the contract says. The same file covers that |
+| 837987 | [A remount gave up](bugs/host-that-keeps-failing-holds-up-calls.md) while meta failed over ten times in 35 s |

@@ -19,6 +19,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
 | [While a volume is down, its root's owner can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md) | broken promise |
+| [The races take two documented errors for violations](races-took-documented-errors-for-violations.md) | faulty test |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
@@ -52,6 +53,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Filling a preallocated file made other writes fail](filling-a-preallocation-refused-other-writes.md) | broken promise |
 | [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
+| [A host that keeps failing held up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
 | [A lost lock makes other processes' database fail](lost-lock-fails-a-neighbours-database.md) | broken promise |
 | [A file's new owner is refused through a descriptor from before the `chown`](new-owner-is-refused-through-an-old-descriptor.md) | broken promise |
@@ -620,7 +622,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Hedged writes took the room of a preallocation](hedges-took-promised-room.md) | broken promise |
 | [A chain dropped its heirs before the spare had its copy](heirs-were-dropped-before-a-spare-had-its-copy.md) | broken promise |
 | [A hidden caller's second truncate within a second failed](hidden-caller-cannot-truncate-twice.md) | broken promise |
-| [A host that keeps failing held up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
 | [A shared lock from before an upgrade counts as exclusive](inherited-shared-lock-counts-as-exclusive.md) | broken promise |
 | [After a crash, a snapshot's open file could not be opened again](inherited-view-cannot-be-opened-again.md) | broken promise |
 | [A joiner that restarted forgot a block that it knew to be lost](joiner-forgot-a-lost-edge-block.md) | broken promise |

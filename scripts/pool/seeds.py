@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 FAILED_SEEDS = Path("testing/failed-seeds.tsv")
+OPEN_SEEDS = Path("testing/open-seeds.tsv")
 
 
 def sources() -> Iterator[Path]:
@@ -28,7 +29,7 @@ def of_this_tree() -> int:
     return int(digest.hexdigest(), 16) % 1_000_000
 
 
-def that_have_failed() -> Iterator[list[str]]:
+def listed_in(file: Path) -> Iterator[list[str]]:
     """Each has a harness, a seed, further flags, and the journal's account of the failure."""
-    lines = FAILED_SEEDS.read_text().splitlines()
+    lines = file.read_text().splitlines()
     return (line.split("\t") for line in lines if line and not line.startswith("#"))

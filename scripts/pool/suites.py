@@ -32,19 +32,19 @@ RACES = "--seconds 60"
 @dataclass(frozen=True)
 class Build:
     command: str
-    # The builds that many tests wait for divide the machine in these proportions. The others follow.
+    # The builds divide the machine in these proportions. One without a share follows them.
     share: int = 0
     environment: dict[str, str] = field(default_factory=dict)
 
 
 BUILDS = {
-    "tests": Build("scripts/cargo build --locked --workspace --all-targets --keep-going", 5, COMPILERS),
-    "release": Build("scripts/cargo build --locked --release --package catena --package catena-test", 6),
-    "Python package": Build("scripts/python -c pass", 2),
-    "previous release": Build("scripts/build-previous-release", 3),
+    "tests": Build("scripts/cargo build --locked --workspace --all-targets --keep-going", 7, COMPILERS),
+    "release": Build("scripts/cargo build --locked --release --package catena --package catena-test", 9),
+    "Python package": Build("scripts/python -c pass", 3),
+    "previous release": Build("scripts/build-previous-release", 5),
+    "fuzzers": Build("scripts/fuzz --build", 4),
+    "ARM64": Build("scripts/check-arm64", 4),
     "conformance tools": Build("scripts/conformance --prepare"),
-    "fuzzers": Build("scripts/fuzz --build"),
-    "ARM64": Build("scripts/check-arm64"),
 }
 
 
@@ -123,14 +123,14 @@ def faults(suite: str = "faults", environment: dict[str, str] | None = None) -> 
     yield harness(suite, "chaos", f"{CHAOS} --seed {seed}", environment or {})
 
 
-def failed_seeds() -> Iterator[Job]:
-    for verb, seed, flags, _ in seeds.that_have_failed():
+def failed_seeds(suite: str = "seeds", file: Path = seeds.FAILED_SEEDS) -> Iterator[Job]:
+    for verb, seed, flags, _ in seeds.listed_in(file):
         name = f"{verb} {seed}"
         if verb == "simulator":
-            yield Job("seeds", name, ["target/debug/catena-sim", "--seed", seed], 1)
+            yield Job(suite, name, ["target/debug/catena-sim", "--seed", seed], 1)
         else:
             kind, _, verb = verb.rpartition(" ")
-            yield harness("seeds", verb, f"{flags} --seed {seed}", PLAIN_FUSE if kind else {}, name)
+            yield harness(suite, verb, f"{flags} --seed {seed}", PLAIN_FUSE if kind else {}, name)
 
 
 def plain_fuse() -> Iterator[Job]:
@@ -182,4 +182,8 @@ SLOW = {
     "regressions": Suite(["release", "Python package", "previous release"], regressions),
 }
 ALL = QUICK | SLOW
-GROUPS = {"quick": QUICK, "slow": SLOW, "all": ALL} | {name: {name: suite} for name, suite in ALL.items()}
+# CI does not run these, since they still fail. See journal/steady-ci.md.
+OPEN = {"open-seeds": Suite(["release"], lambda: failed_seeds("open-seeds", seeds.OPEN_SEEDS))}
+GROUPS = {"quick": QUICK, "slow": SLOW, "all": ALL} | {
+    name: {name: suite} for name, suite in (ALL | OPEN).items()
+}

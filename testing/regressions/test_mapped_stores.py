@@ -111,6 +111,7 @@ def test_a_sync_or_a_close_saves_the_stores_that_were_made_through_an_alias(lab)
 
 
 @pytest.mark.parametrize("write_back", ["waiting", "answered"])
+@pytest.mark.skip_silent_witnesses
 def test_a_write_back_that_dies_in_a_crash_fails_the_rename(lab, write_back):
     lab.up()
     here, there = lab.paths("array.new")
@@ -871,6 +872,7 @@ STALLED_CALLERS = [
 
 
 @pytest.mark.parametrize("caller", STALLED_CALLERS)
+@pytest.mark.skip_silent_witnesses
 def test_a_stalled_read_outlasts_the_drop_of_another_file(lab, caller):
     start_for(lab, caller)
     write_file(lab.path(1, "source"), b"s" * MIB)
@@ -996,6 +998,7 @@ def test_a_slow_search_for_leases_hides_no_loss_of_a_read(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize("before", [bytes(MIB), b"m" * MIB], ids=["unchanged", "modified"])
+@pytest.mark.skip_silent_witnesses
 def test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_second_mmap(lab, before):
     array = read_another_file_system_into_a_mapping(lab, lambda _, array: array.store(0, before))
     expect(array.load(0, MIB) == before, "the kernel has spared the pinned pages")

@@ -298,6 +298,7 @@ def store_before_the_discard(lab: Lab, call: str) -> tuple[Worker, Callable[[], 
 
 
 @pytest.mark.parametrize("call", ["copy", "punch"])
+@pytest.mark.skip_silent_witnesses
 def test_a_store_before_the_kernel_has_discarded_the_pages_of_a_call_is_kept(lab: Lab, call: str) -> None:
     storer, finish = store_before_the_discard(lab, call)
     finish()

@@ -1143,6 +1143,7 @@ def test_only_one_host_wins_the_rename_of_a_fifo(lab):
         expect(sum(wins) == 1, f"the hosts' renames of {name} succeed: {wins}")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_sendfile_gives_nothing_past_the_end_although_a_write_overtakes_its_read(lab):
     lab.up(mounts=3)
     here, there, _ = lab.paths("file")

@@ -245,6 +245,7 @@ def test_a_mount_without_syncfs_buffers_no_change(lab, call):
     expect(found == expected, f"the file has {found}")
 
 
+@pytest.mark.skip_silent_witnesses
 def test_an_operator_may_buffer_without_syncfs_and_is_told_what_that_gives_up(lab):
     lab.up("--syncfs=false", "--flag=mount=--buffer-without-syncfs")
     descriptor = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_CREAT)
