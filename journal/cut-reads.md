@@ -40,7 +40,10 @@ If a reader has `O_DIRECT`, another host's write, and this host's `close` or `fs
 
 - A read that races with the growth of its own bytes, as when a log is followed in asynchronous reads of whole MiBs.
 - A read of the newest bytes through an older descriptor, before the survey. That is usually within 10 ms of the growth, and takes a reader without `O_DIRECT`, a writer that has neither synced nor closed, or surveys that have used up their share.
+- The first such read through a descriptor that got `O_DIRECT` from `fcntl` before Linux 6.13, if the file has grown since its `open`.
 - The first such read of a process that got its descriptor from another process group before the file grew.
+
+In 150 s of the outside check's mix of split calls on small, growing files, 26 reads were refused. That mix and three others found no wrong length in 139,924 calls.
 
 The refusal raises the size and runs a survey, so the repetition succeeds from any thread of the group, unless the file has outgrown it again.
 

@@ -15,7 +15,7 @@ Release 0.3.0 still used steps in two cases. Both are now stored whole, and the 
 
 | Case | Now | Rejected |
 |---|---|---|
-| Neither the budget nor a temporary file has room | The record is collected in memory beyond the budget, one at a time, with a warning. It gets `ENOMEM` only if that allocation fails. | `ENOMEM` at once, which would fail an append that used to succeed |
+| Neither the budget nor a temporary file has room | The record is collected in memory beyond the budget, one at a time, with a warning. It gets `ENOMEM` if that allocation fails, but a memory limit is likelier to end the serving process, and the append then gives `EIO`. | `ENOMEM` at once, which would fail an append that used to succeed |
 | The write cannot be told from a plain one at the end of the file, as with a reused io_uring entry | It is a direct append that is filled only if meta places it at the write's offset. Otherwise the host withdraws it, and the write is [ambiguous](../ambiguous-writes.md), as if the other host's bytes had come just before. | `EMSGSIZE`, which would fail checkpoints that are saved through such a ring |
 
 **Cost.** Such a write is copied once more, and waits until it is durable.

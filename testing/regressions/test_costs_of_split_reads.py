@@ -4,6 +4,7 @@ import ctypes
 import mmap
 import os
 import signal
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -59,7 +60,9 @@ def test_a_read_ignores_a_vector_that_was_altered_before_its_first_part(lab: Lab
     buffer, unrelated = buffer_with_late_tail(lab, length), mmap.mmap(-1, length)
     vector = (ctypes.c_size_t * 2)(address(buffer), length)
     freeze(lab.pid("mount-0"))
-    reading = in_thread(lambda: checked(libc.readv(descriptor, vector, 1))).settle(0.2)
+    reading = in_thread(lambda: checked(libc.readv(descriptor, vector, 1)))
+    shown = Path(f"/proc/{reading.pid}/syscall")
+    wait_until(lambda: shown.read_text().split()[1:2] == [hex(descriptor)], "the read waits")
     vector[0] = address(unrelated)
     lab.signal(signal.SIGCONT, "mount-0")
     wait_until(lambda: buffer[0] == ord("o"), "the first part has been served")
@@ -71,7 +74,7 @@ def test_a_read_ignores_a_vector_that_was_altered_before_its_first_part(lab: Lab
     lab.signal(signal.SIGCONT, "mount-2")
     count = reading.result(60)
     expect(unrelated[:] == bytes(length), f"another buffer now begins with {unrelated[:4]!r}")
-    expect(buffer[:count] == b"o" * count, "the read has bytes of two versions")
+    expect(buffer[:count] == b"o" * MIB, f"the read gives {count} bytes, and not just its first part")
 
 
 def expect_whole_records(lab: Lab, first_size: int) -> None:

@@ -3,11 +3,13 @@ refused. A read of a finished file must never be."""
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -103,6 +105,25 @@ def test_a_finished_file_is_read_without_an_error_however_it_was_opened(lab: Lab
         older_thread.submit(expect_file, descriptor, data, length, reads, "synced by another thread").result()
 
 
+def test_a_finished_file_is_read_on_a_kernel_whose_functions_have_other_names(lab: Lab) -> None:
+    symbols = lab.scratch / "kallsyms"
+    symbols.write_text(Path("/proc/kallsyms").read_text().replace(" fuse_direct_IO", " fuse_async_io"))
+    lab.run("mount", "--bind", symbols, "/proc/kallsyms")
+    data, (here, there) = up(lab, MIB), lab.paths("file")
+    descriptor = os.open(here, os.O_RDONLY | os.O_CREAT | os.O_DIRECT)
+    write_file(there, data)
+    expect_file(descriptor, data, MIB, [by_io_submit], "opened before the write")
+
+
+def test_a_finished_file_is_read_through_a_descriptor_that_gets_o_direct_later(lab: Lab) -> None:
+    """Before Linux 6.13, only such a descriptor makes asynchronous requests."""
+    lab.up(mounts=1)
+    lab.mount(lab.path(1), "--max-request-kib=1024", under=["setarch", "--uname-2.6"])
+    write_file(lab.path(0, "file"), data := os.urandom(2 * MIB + 1000))
+    fcntl.fcntl(descriptor := os.open(lab.path(1, "file"), os.O_RDONLY), fcntl.F_SETFL, os.O_DIRECT)
+    expect_file(descriptor, data, MIB, [by_io_submit], "after F_SETFL")
+
+
 def test_a_child_reads_a_finished_file_through_an_older_descriptor(lab: Lab) -> None:
     data, (here, there), (gate, opener) = up(lab, MIB), lab.paths("file"), os.pipe()
     descriptor = os.open(here, os.O_RDONLY | os.O_CREAT | os.O_DIRECT)
@@ -164,8 +185,10 @@ def submit_behind_a_frozen_page(
     def read(_buffers: object = (late, rest)) -> int:
         return AsyncIo(READ_VECTOR, descriptor, vector, 0).wait(destroys=False)
 
-    reading = in_thread(lambda: (attempt_here(read), attempt_here(read))).settle(0.2)
-    assert not reading.has_ended()
+    reading = in_thread(lambda: (attempt_here(read), attempt_here(read)))
+    shown = Path(f"/proc/{reading.pid}/syscall")
+    wait_until(lambda: shown.read_text().split()[0] == str(AsyncIo.SUBMIT), "the submission waits")
+    assert not reading.settle(0.2).has_ended()
 
     def finish() -> object:
         lab.signal(signal.SIGCONT, "mount-2")
@@ -187,6 +210,7 @@ def attempt_here(read: Callable[[], int]) -> int:
     [
         ([SMALL_REQUESTS], 600_000, 0, "nothing"),
         ([SMALL_REQUESTS], 600_000, 512, "nothing"),
+        ([SMALL_REQUESTS], 7 * MIB, 0, "nothing"),
         ([SMALL_REQUESTS], 600_000, 0, "crash"),
         ([SMALL_REQUESTS], 600_000, 0, "stat and open"),
         ([], 600_000, 0, "nothing"),

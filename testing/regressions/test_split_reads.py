@@ -98,7 +98,9 @@ def test_an_asynchronous_split_read_has_one_version_across_a_takeover(
         process.result()
 
 
-def test_an_asynchronous_vector_of_tiny_segments_gets_one_version(lab: Lab) -> None:
+@pytest.mark.parametrize("seconds", [3, 40], ids=["awaited", "overdue"])
+def test_an_asynchronous_vector_of_tiny_segments_gets_one_version(lab: Lab, seconds: int) -> None:
+    """After 30 s the mount answers the first part, and may then have to refuse the second."""
     up(lab, count := 512, mounts=3)
     here, there, _ = lab.paths("file")
     write_file(here, b"o" * count)
@@ -106,10 +108,11 @@ def test_an_asynchronous_vector_of_tiny_segments_gets_one_version(lab: Lab) -> N
     first, read_vector = MIB - count // 2, 7
     vector = (ctypes.c_size_t * 2 * count)(*((address(buffer) + first + index, 1) for index in range(count)))
     reading = in_thread(lambda: AsyncIo(read_vector, descriptor, vector, 0).wait())
-    eventually(lambda: buffer[first] == ord("o"), 3)
+    eventually(lambda: buffer[first] == ord("o"), seconds)
     write_file(there, b"c" * count, 0)
     lab.signal(signal.SIGCONT, "mount-2")
-    expect_whole_chunks(buffer[first : first + reading.result()], count, 0)
+    if seconds < 30 or not isinstance(reading.outcome(), BlockingIOError):
+        expect_whole_chunks(buffer[first : first + reading.result()], count, 0)
 
 
 @pytest.mark.parametrize("delay", ["receipt", "submission"])

@@ -17,7 +17,7 @@ use crate::kernel::file::KernelFile;
 use crate::kernel::least_sizes::{LeastSizes, Reader, Since, Survey};
 use crate::kernel::sizes::Shown;
 use crate::split::Part;
-use crate::split::callers::may_be_asynchronous;
+use crate::split::callers::{is_synchronous, may_be_asynchronous};
 use crate::split::steps::length_of;
 use crate::split::surveys::{Undecided, process_group};
 
@@ -38,10 +38,14 @@ impl Adapter {
     /// Call before the request's bytes are fetched, since later surveys replace those that count for it. `None` if it cannot be the last of a cut read.
     pub(super) fn least_size(&self, part: &Part) -> Option<u64> {
         let (Part { header, transfer }, limits) = (part, self.split.limits);
-        if !limits.may_end_a_cut(part.bytes()) || self.client.is_immutable(InodeId(header.node)) {
+        if !limits.may_end_a_cut(part.bytes())
+            || header.pid == 0
+            || is_synchronous(part)
+            || self.client.is_immutable(InodeId(header.node))
+        {
             return None;
         }
-        let reader = self.reader(header.pid, transfer.handle, transfer.flags)?;
+        let reader = self.reader(header.pid, transfer.handle, transfer.flags);
         self.files.change(header.node, |file| {
             file.least_sizes.note_read(reader);
             file.least_sizes.for_read(reader, header.number())
@@ -69,10 +73,8 @@ impl Adapter {
 
     /// Call last before a handle is given out.
     pub(super) fn note_opened(&self, node: u64, header: InHeader, Handle(handle): Handle, flags: i32) {
-        if flags & libc::O_ACCMODE != libc::O_WRONLY
-            && !self.client.is_immutable(self.nodes.inode(node))
-            && let Some(reader) = self.reader(header.pid, handle, flags)
-        {
+        if flags & libc::O_ACCMODE != libc::O_WRONLY && !self.client.is_immutable(self.nodes.inode(node)) {
+            let reader = self.reader(header.pid, handle, flags);
             while self.with_size(node, self.measure(node), |sizes, size| sizes.open(reader, size))
                 == Some(false)
             {}
@@ -140,15 +142,11 @@ impl Adapter {
         self.files.look(node, |file| look(&file.least_sizes)) == Some(true)
     }
 
-    fn reader(&self, thread: u32, handle: u64, flags: i32) -> Option<Reader> {
+    /// A handle whose reads are all synchronous needs no surveys, until `fcntl` gives it `O_DIRECT`.
+    fn reader(&self, thread: u32, handle: u64, flags: i32) -> Reader {
         let (is_direct, shortest_cut) = (flags & libc::O_DIRECT != 0, self.split.limits.shortest_cut());
-        (thread != 0 && may_be_asynchronous(flags)).then(|| Reader {
-            handle,
-            thread,
-            group: process_group(thread),
-            is_direct,
-            shortest_cut,
-        })
+        let group = (thread != 0 && may_be_asynchronous(flags)).then(|| process_group(thread)).flatten();
+        Reader { handle, thread, group, is_direct, shortest_cut }
     }
 
     /// The kernel counts a write only once its caller has woken, so it may have to be asked.

@@ -69,7 +69,7 @@ pub struct Survey {
 pub struct Reader {
     pub handle: u64,
     pub thread: u32,
-    /// Its process group, unless it has ended.
+    /// Its process group, unless it has ended or needs no surveys.
     pub group: Option<i32>,
     pub is_direct: bool,
     /// The length of the shortest read that the kernel can have cut.
@@ -190,7 +190,10 @@ impl LeastSizes {
         let Surveyed { groups, shortest_cut, surveys, .. } = &self.readers.as_ref()?.surveyed;
         let is_enough =
             |it: &Survey| it.since.size >= size && it.undecided.is_empty() && it.groups == *groups;
-        (size > self.common.max(*shortest_cut) && !surveys.last().is_some_and(is_enough)).then_some(groups)
+        (!groups.is_empty()
+            && size > self.common.max(*shortest_cut)
+            && !surveys.last().is_some_and(is_enough))
+        .then_some(groups)
     }
 
     pub fn add_survey(&mut self, survey: Survey) {

@@ -115,7 +115,7 @@ impl SplitCalls {
     pub fn forget(&self, request: InHeader) {
         self.progress.forget_if_finished(request);
         self.answers.forget(request.unique);
-        self.seams.forget(request.unique);
+        self.seams.forget(request);
     }
 
     /// Forgets the calls through a handle that has been released.

@@ -4,7 +4,7 @@
 //! be the next part. It fetches the bytes before the seam again with its own, and is refused if they have changed. So a file
 //! that does not change gives no error. The seams are in the recovery table.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Part;
+use crate::fuse::abi::InHeader;
 use crate::kernel::records::{READ_SEAM, Records, Saved};
 
 /// Most seams are where a call ended, and stay until their handle is released. Beyond this many for one thread, its oldest goes.
@@ -35,12 +36,6 @@ impl Seam {
     pub fn has(&self, bytes: &[Bytes]) -> bool {
         xxh3_64(&bytes.concat()) == self.hash
     }
-
-    fn precedes(&self, part: &Part) -> bool {
-        (self.handle, self.thread, self.bytes.end)
-            == (part.transfer.handle, part.header.pid, part.transfer.offset)
-            && self.request < part.header.number()
-    }
 }
 
 struct Entry {
@@ -50,9 +45,9 @@ struct Entry {
     _saved: Saved,
 }
 
-/// The seams, the oldest first.
+/// Each thread's seams, the oldest first.
 pub struct Seams {
-    entries: Mutex<VecDeque<Entry>>,
+    by_thread: Mutex<HashMap<u32, VecDeque<Entry>>>,
     /// Spares the other reads the lock.
     has_any: AtomicBool,
     records: Records,
@@ -60,14 +55,13 @@ pub struct Seams {
 
 impl Seams {
     pub(super) fn restore(records: &Records) -> anyhow::Result<Self> {
-        let entry = |(seam, _saved)| Entry { seam, met_by: None, _saved };
-        let entries: VecDeque<_> =
-            records.inherit(READ_SEAM).map(|it| it.map(entry)).collect::<Result<_, _>>()?;
-        Ok(Self {
-            has_any: AtomicBool::new(!entries.is_empty()),
-            entries: Mutex::new(entries),
-            records: records.clone(),
-        })
+        let mut by_thread = HashMap::<_, VecDeque<_>>::new();
+        for found in records.inherit::<Seam>(READ_SEAM) {
+            let (seam, _saved) = found?;
+            by_thread.entry(seam.thread).or_default().push_back(Entry { seam, met_by: None, _saved });
+        }
+        let has_any = AtomicBool::new(!by_thread.is_empty());
+        Ok(Self { by_thread: Mutex::new(by_thread), has_any, records: records.clone() })
     }
 
     /// Call before any of `given` is sent. Those bytes end with the `last` part so far.
@@ -76,14 +70,13 @@ impl Seams {
         let (handle, thread, request) = (last.transfer.handle, last.header.pid, last.header.number());
         let seam =
             Seam { handle, thread, request, bytes: end - given.len() as u64..end, hash: xxh3_64(&given) };
-        let (mut _saved, mut entries) = (Saved::default(), self.entries.lock());
+        let (mut _saved, mut by_thread) = (Saved::default(), self.by_thread.lock());
+        let entries = by_thread.entry(thread).or_default();
         // A predecessor's seam for this request may cover earlier parts too.
         if entries.iter().any(|it| it.seam.request == request) {
             return;
         }
-        if entries.iter().filter(|it| it.seam.thread == thread).count() == MAX_FOR_THREAD {
-            entries.iter().position(|it| it.seam.thread == thread).and_then(|oldest| entries.remove(oldest));
-        }
+        entries.drain(..(entries.len() + 1).saturating_sub(MAX_FOR_THREAD));
         self.records.save(&mut _saved, READ_SEAM, &seam);
         entries.push_back(Entry { seam, met_by: None, _saved });
         self.has_any.store(true, SeqCst);
@@ -91,26 +84,40 @@ impl Seams {
 
     /// The latest seam at which this read begins.
     pub fn before(&self, part: &Part) -> Option<Seam> {
-        let mut entries = self.has_any.load(SeqCst).then(|| self.entries.lock())?;
-        let met = entries.iter_mut().filter(|it| it.seam.precedes(part));
-        met.fold(None, |_, entry| {
+        let mut by_thread = self.has_any.load(SeqCst).then(|| self.by_thread.lock())?;
+        let is_met = |Entry { seam, .. }: &&mut Entry| {
+            (seam.handle, seam.bytes.end) == (part.transfer.handle, part.transfer.offset)
+                && seam.request < part.header.number()
+        };
+        by_thread.get_mut(&part.header.pid)?.iter_mut().filter(is_met).fold(None, |_, entry| {
             entry.met_by = Some(part.header.unique);
             Some(entry.seam.clone())
         })
     }
 
-    pub(super) fn forget(&self, request: u64) {
-        self.retain(|entry| entry.met_by != Some(request));
+    pub(super) fn forget(&self, request: InHeader) {
+        self.change(|by_thread| {
+            let Some(entries) = by_thread.get_mut(&request.pid) else { return };
+            entries.retain(|entry| entry.met_by != Some(request.unique));
+            if entries.is_empty() {
+                by_thread.remove(&request.pid);
+            }
+        });
     }
 
     pub(super) fn release(&self, handle: u64) {
-        self.retain(|entry| entry.seam.handle != handle);
+        self.change(|by_thread| {
+            by_thread.retain(|_, entries| {
+                entries.retain(|entry| entry.seam.handle != handle);
+                !entries.is_empty()
+            });
+        });
     }
 
-    fn retain(&self, stays: impl Fn(&Entry) -> bool) {
-        if let Some(mut entries) = self.has_any.load(SeqCst).then(|| self.entries.lock()) {
-            entries.retain(stays);
-            self.has_any.store(!entries.is_empty(), SeqCst);
+    fn change(&self, change: impl FnOnce(&mut HashMap<u32, VecDeque<Entry>>)) {
+        if let Some(mut by_thread) = self.has_any.load(SeqCst).then(|| self.by_thread.lock()) {
+            change(&mut by_thread);
+            self.has_any.store(!by_thread.is_empty(), SeqCst);
         }
     }
 }

@@ -4,13 +4,14 @@
 //! a finished file could not be told from one that began before the growth, and would have to be refused.
 
 use std::collections::HashSet;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::submission::Activity;
-use crate::fuse::caller;
+use crate::fuse::caller::{self, SystemCall};
 
 /// Surveys take at most one part in this many of a core, and of the time of the calls that wait for them.
 const SHARE: u32 = 20;
@@ -149,6 +150,16 @@ impl Watched {
 fn may_be_submitting(thread: u32) -> bool {
     match Activity::of(thread, true) {
         Activity::Asleep | Activity::AwaitsAnswer { .. } | Activity::AwaitsAllParts => false,
+        // Its system call is then the only evidence. A worker of io_uring shows none of its own.
+        Activity::Hidden if !caller::is_io_uring_worker(thread) => {
+            matches!(
+                caller::system_call_if_prompt(thread),
+                Poll::Pending
+                    | Poll::Ready(
+                        None | Some(SystemCall::IoSubmit(_) | SystemCall::OnRing | SystemCall::Computing)
+                    )
+            ) && !caller::has_left_program(thread)
+        }
         _ => !caller::has_left_program(thread),
     }
 }
