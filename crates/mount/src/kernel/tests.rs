@@ -219,7 +219,9 @@ fn records_keep_their_layout() {
         ]
     );
     let (released, passed) = ([0, 7, 0, 0, 20, 20, 1, 10, 20, 10, 20, 0, 0, 0, 0, 0, 164, 3, 0, 0], [1, 0]);
-    assert_eq!(process.saved(records::FILE), [[&released[..], &passed].concat()]);
+    // Release 0.3.0 ignores these bytes.
+    let least_sizes = [1, 0, 0, 0];
+    assert_eq!(process.saved(records::FILE), [[&released[..], &passed, &least_sizes].concat()]);
 }
 
 #[test]
