@@ -98,6 +98,8 @@ def test_an_append_behind_another_call_gets_the_true_size_when_the_process_wakes
         write_file(path, b"ab")
     logs = {name: os.open(path, os.O_RDWR) for name, path in paths.items()}
     for path in paths.values():
+        # The mount has then yet to see that the kernel has acted on this answer.
+        path.chmod(0o600)
         path.stat()
     lab.signal(signal.SIGSTOP, "meta-0")
     earlier = [in_thread(call, paths[name]).settle(0.1) for name, call in earlier_calls.items()]

@@ -24,7 +24,7 @@ use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::own_calls::remembered_size;
 use crate::kernel::file::INFLATED_SIZE;
-use crate::kernel::sizes::{RememberedSize, Step};
+use crate::kernel::sizes::{Caller, RememberedSize, Step, Update};
 use crate::split::Part;
 use crate::workers::MAX_THREADS;
 
@@ -34,6 +34,8 @@ pub(super) const INFLATE_INTERVAL: Duration = Duration::from_millis(100);
 const ROUNDS_FOR_LOCK: u32 = 5;
 /// The supervisor inflates the sizes if this process has not come round to them this long after it should have.
 const SUPERVISORS_DELAY: Duration = Duration::from_millis(500);
+/// About a second. An update can be waiting for a page whose read waits for the call that wants the barrier.
+const MAX_WAITS_FOR_BARRIER: u32 = 100;
 /// Each lock takes one of the threads that serve requests.
 const MAX_LOCKS: usize = MAX_THREADS / 4;
 
@@ -146,11 +148,30 @@ impl Sizes {
         if !self.must_deflate(node) {
             return;
         }
-        let barrier = lock.is_none().then(|| self.bar(node)).flatten();
+        let barrier = lock.is_none().then(|| self.bar_when_idle(node)).flatten();
         if let Some(lock) = lock.or(barrier.as_ref()) {
             // The call itself has succeeded, and the third rule remains.
             let _ = self.lower_by_stat(lock, &|| self.client.size(self.inode(node)));
         }
+    }
+
+    /// A host that is back raises its sizes at the same moment, and the supervisor's inflation leaves the last update unfinished.
+    /// Either keeps a barrier from going up. A request that is known to have the lock lowers the size itself.
+    fn bar_when_idle(self: &Arc<Self>, node: u64) -> Option<InodeLock> {
+        for _ in 0..MAX_WAITS_FOR_BARRIER {
+            if let barrier @ Some(_) = self.bar(node) {
+                return barrier;
+            }
+            match self.look(node, |it| (it.is_held() && !it.is_barred(), it.update())) {
+                (true, _) => return None,
+                (_, Update::Answered { request, caller: Caller::Thread(_) }) => {
+                    self.await_update(node, request, BRIEF_WAIT).ok()?;
+                }
+                _ => pause_for(BRIEF_WAIT).ok()?,
+            }
+            self.must_deflate(node).then_some(())?;
+        }
+        None
     }
 }
 
