@@ -27,6 +27,7 @@ the mount gave up its wait for the lock as soon as the host was back, and an inf
 - The call is killed while no process serves. The kernel takes back a request that has not been read (`request_wait_answer` in `fs/fuse/dev.c`).
 
 The mount also lets an append through to that refusal if over 1,024 such files are open, or if a crash fails a `rename`, `link` or `unlink` ahead of it.
+So does the supervisor if it finds no descriptor for the file in `/proc/PID/fd`: the file is only registered with a ring, or a thread has it in a table of its own.
 
 **Cost.** On a host that has been cut off for eight seconds, calls that need the inode lock of such a file cannot be killed until the host is back, or its mount is stopped.
 

@@ -22,6 +22,7 @@ Hosts that open one checkpoint with `O_RDWR` and extend it follow each other, so
 
 **What is left to the kernel.** If the supervisor is frozen too, nothing runs that could inflate the size. The kernel then ends these calls at the old size with no request:
 `if ((iov_iter_rw(iter) == READ) && (offset >= i_size)) return 0;` in `fuse_direct_IO` (`fs/fuse/file.c`). Other hosts cannot tell such a host from a dead one, so they cannot wait for it.
+A file's inflation also waits for the last thread that sought its end, changed its attributes or read its last page, for as long as that thread gets no core. The kernel acts on such an answer only when its caller runs, and the inflation must come after that.
 
 **Test.** `test_reading_reaches_the_bytes_that_another_host_has_added` and the tests after it in `testing/regressions/test_stale_kernel_state.py`, and `test_calls_at_the_old_end_wait_until_a_cut_off_host_is_back` in
 `testing/regressions/test_remembered_size.py`. `test_a_frozen_serving_process_causes_no_false_end_of_file` there and `testing/regressions/test_sizes_without_a_serving_process.py` cover the supervisor.

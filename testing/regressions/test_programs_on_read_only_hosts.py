@@ -31,8 +31,6 @@ def test_a_new_build_runs_only_once_the_old_one_has_ended(lab: Lab, event: str) 
     lab.up(mounts=1)
     path = install(lab)
     mount_with_read_only_credentials(lab)
-    # The first run takes the file from its writer.
-    stop(start(lab, 1))
     before, job = path.stat(), start(lab, 1)
     if event == "remount":
         lab.catena("remount", lab.path(1))
@@ -54,7 +52,6 @@ def test_a_program_runs_on_when_its_file_is_touched_renamed_or_replaced(lab: Lab
     lab.up(mounts=1)
     path = install(lab)
     mount_with_read_only_credentials(lab)
-    stop(start(lab, 1))
     job = start(lab, 1)
     address = int(Path(f"/proc/{job.pid}/maps").read_text().split("-")[0], 16)
     lab.run("touch", path)

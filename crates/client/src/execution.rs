@@ -160,11 +160,12 @@ impl Core {
         }
     }
 
+    /// The lease ends any write epoch, so that the build has a revision.
     fn execute_without_claim(self: &Arc<Self>, file: &OpenFile, state: &mut Guard<'_>) -> Result<()> {
-        self.lease(&file.inode, state, Want::Read)?;
+        self.lease(&file.inode, state, Want::Cache)?;
         while state.has_outdated_program() {
             self.await_outdated_programs(state)?;
-            self.lease(&file.inode, state, Want::Read)?;
+            self.lease(&file.inode, state, Want::Cache)?;
         }
         let build = state.execution.unclaimed.map_or(state.build(), |(_, build)| build);
         self.handles.record_build(file, build)?;
