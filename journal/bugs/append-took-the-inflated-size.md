@@ -19,6 +19,7 @@ A `rename`, `link`, `unlink` or change of an extended attribute that had the loc
 **An `EINTR` in the races.** `catena-test races --faults pause` with seed 60109 found one append through `O_APPEND | O_SYNC` that gave `EINTR`, 0.3 s after its host had woken. Its descriptor had lost the file, and every other append through it gave `EIO`.
 The refusal came before the check of the descriptor, and now comes after it. A forced test gives the same `EINTR` on release 0.3.0. The history does not show why the size was still inflated with the lock free. Reading found two ways, and both are closed:
 the mount gave up its wait for the lock as soon as the host was back, and an inflation that met a lowering started again without asking whether it was still needed.
+The test of a crash then showed a repetition that was refused too, in 1 run of 8. The likely cause was that the size was not lowered while a raise was in progress. The lowering now waits for that, and 24 runs of 24 passed.
 
 **What is left to the kernel.** An append that waits for the lock ahead of the mount reads the inflated size if the call before it cannot lower that size. With `ulimit -f` it then gets `SIGXFSZ`, and otherwise `EINTR` once. It writes nothing, and sets no position.
 
