@@ -26,7 +26,7 @@ No parent or shell is told, and the kernel lets the thread go when its tracer en
 | A thread has one tracer, and pauses overlap | All pauses share one counted hold for each process |
 | The process has a debugger, or no thread can be started for a tracer | It gets `SIGSTOP`. `F_SETSIG` on a pipe has the kernel send `SIGCONT` when the pipe is closed, so this too ends with the mount |
 | Reading `/proc/PID/maps` waits for a lock that the process may hold while it waits for the mount | Other threads read it. After 0.1 s the process is paused until the read ends, if the mount is in its namespace |
-| The process forks or starts a thread | The search is repeated until every thread has stopped and a round finds nobody new, and then every 50 ms |
+| The process forks or starts a thread | The search is repeated until every thread has stopped or had 0.1 s for that, and a round finds nobody new, and then every 50 ms |
 | A paused process is killed | The mount reaps it as its tracer, so that its parent learns of it |
 | The serving process crashes during a pause for a punch or a copy | The recovery table has the pause, and the successor fails the file's next sync. A handover waits for such a pause |
 | The serving process has no descriptor left for the search | It stops moving its deadline, and the supervisor acts |
@@ -52,12 +52,20 @@ The first three were built in a review, on Linux 7.3.
 - Earlier entries called the discarded store the kernel's fault. But ext4 and tmpfs each lost none of 143,000 stores in the same race.
 - A punch or a copy was at first taken for unfinished if its caller was not seen to return within 5 ms. That would pause programs on a busy host with no race. The mount now asks for the inode lock, and pauses only if it finds that taken.
 - A pause for a punch at first included every process that had the file open for writing, in case it was just mapping it. But such a process can hold a lease that the page read needs. The search now waits for its `mmap` instead.
+- A page read by the caller's own thread was taken to prove that its call had returned. A review showed that it can be that thread's earlier read-ahead.
 - The test of the discarded store was thought to need a lucky schedule. The kernel discards in order, so holding up the read of the first page forces the race on a later one.
 
 ## Costs and limits
 
+Timings are from a debug build on four busy cores, beside seven other builds and their labs.
+
+- A search reads the descriptors and mappings of every process on the host. A test in which 200 punches race with loads took 35 s in place of about 10, so a race cost about 0.1 s.
+- A handover beside two processes that kept storing to 8 MiB paused them for 2.7 to 4.3 s. Loaders with hundreds of page reads in flight can make its last drop give up too.
+- A later call that has the inode lock looks like the punch or the copy, if that call's own thread is not seen to have returned. This can cause a needless pause.
+- Only `SIGKILL` ends a paused process. `SIGTERM` and Ctrl-C take effect when the pause ends, which can be at the end of an outage.
 - A paused thread is woken as by a signal without a handler. Most calls restart, but `epoll_wait` and a few others give `EINTR`, as after a debugger's attach.
 - A system call that is under way still finishes. So a `read` into a mapping can [lose its bytes](bugs/read-into-a-mapping-loses-the-bytes.md) to a discard.
 - A process cannot be paused if a security module hides it, or if it is outside the mount's PID namespace. Nor is a mapping found whose `maps` line names an overlay file system above the mount.
 - If a mount's two processes, or two mounts, pause one process at once, the second uses `SIGSTOP`.
+- A drop that has only gone around a few modified pages causes no pause, so `sendfile` can still take those while no process serves.
 - Some process of the mount must run. See [the frozen mount](bugs/mapping-stays-stale-on-a-cut-off-host.md).

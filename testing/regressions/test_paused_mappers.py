@@ -252,22 +252,22 @@ def store_before_the_discard(lab: Lab, call: str) -> tuple[Worker, Callable[[], 
         }
         return lambda name: calls[name]()
 
-    def prepare_loader() -> Callable[[], None]:
-        file = os.open(here, os.O_RDONLY)
-        return lambda: os.posix_fadvise(file, CHUNK - PAGE, PAGE, os.POSIX_FADV_WILLNEED)
-
-    def prepare_caller() -> Callable[[], int]:
+    def prepare_caller() -> Callable[[str], object]:
         file, zeros = os.open(here, os.O_WRONLY), os.open(lab.path(0, "zeros"), os.O_RDONLY)
+        readable = os.open(here, os.O_RDONLY)
         os.pwrite(file, b".", 3 * CHUNK - 1)
-        if call == "copy":
-            return lambda: os.copy_file_range(zeros, file, length, 0, start)
-        return lambda: checked(libc.fallocate(file, PUNCH_HOLE, start, length))
+        calls = {
+            "read ahead": lambda: os.posix_fadvise(readable, CHUNK - PAGE, PAGE, os.POSIX_FADV_WILLNEED),
+            "copy": lambda: os.copy_file_range(zeros, file, length, 0, start),
+            "punch": lambda: checked(libc.fallocate(file, PUNCH_HOLE, start, length)),
+        }
+        return lambda name: calls[name]()
 
     lab.up()
     write_file(lab.path(1, "file"), b"." * 3 * CHUNK)
     write_file(lab.path(1, "zeros"), b"")
     os.truncate(lab.path(1, "zeros"), length)
-    storer, loader, caller = map(Worker, (prepare_storer, prepare_loader, prepare_caller))
+    storer, loader, caller = map(Worker, (prepare_storer, prepare_caller, prepare_caller))
     device = here.stat().st_dev
     queue = lab.scratch / "connections" / str(os.major(device) << 20 | os.minor(device)) / "max_background"
     places = queue.read_text()
@@ -280,14 +280,14 @@ def store_before_the_discard(lab: Lab, call: str) -> tuple[Worker, Callable[[], 
     # The page's read waits for the servers. But a punch needs them too, so there it waits in the kernel.
     lab.each("pause", *lab.servers())
     if call == "copy":
-        loader.ask()
+        caller.ask("read ahead")
         wait_until(lambda: calls_in_progress(lab, "mount-0"), "the page's read waits")
-        caller.ask(seconds=0)
+        caller.ask(call, seconds=0)
     else:
-        caller.ask(seconds=0)
+        caller.ask(call, seconds=0)
         caller.process.settle()
         queue.write_text("0")
-        loader.ask(seconds=0)
+        loader.ask("read ahead", seconds=0)
         loader.process.settle()
         lab.each("resume", *lab.servers())
     wait_until(lambda: "folio" in Path(f"/proc/{caller.pid}/wchan").read_text(), "the caller discards pages")
@@ -353,10 +353,11 @@ def test_a_mapping_that_keeps_storing_is_current_after_a_remount(lab: Lab) -> No
     storers = [in_process(keep_storing, part) for part in (0, 1)]
     wait_until(lambda: len([*lab.scratch.glob("stored-*")]) == 2, "the stores have begun")
     mapping = Mapping(os.open(here, os.O_RDONLY), PAGE, LAST, writable=False)
-    assert mapping.load(0, len(OLD)) == OLD
-    lab.catena("remount", lab.path(0))
-    write_file(there, NEW, LAST)
-    expect(mapping.load(0, len(NEW)) == NEW, "a load gives the old bytes after another host's write")
+    for turn in b"abc":
+        mapping.load(0, 1)
+        lab.catena("remount", lab.path(0))
+        write_file(there, bytes([turn]), LAST)
+        expect(mapping.load(0, 1) == bytes([turn]), "a load gives the old byte after another host's write")
     expect(not any(storer.has_ended() for storer in storers), "a store fails")
     expect(eventually(lambda: not any(is_paused(it.pid) for it in storers)), "a pause outlasts the remount")
 

@@ -20,6 +20,8 @@ use crate::fuse::settle::{Means, Settles};
 use crate::kernel::discards::{Discard, Discards};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A page read waits this long for a settle that has neither got the inode lock nor found it taken. It then pauses the mappers.
+const MAX_WAIT_FOR_SETTLE: Duration = Duration::from_secs(2);
 /// The caller needs only a core to end a discard, and calls wait during a handover.
 const MAX_WAIT_AT_HANDOVER: Duration = Duration::from_secs(5);
 
@@ -41,8 +43,9 @@ impl Adapter {
         });
     }
 
-    /// Call before the kernel gets the pages of `bytes` for `reader`.
-    pub(super) fn keep_stores_from_discard(&self, node: u64, reader: u32, bytes: &Range<u64>) -> Result<()> {
+    /// Call before the kernel gets the pages of `bytes`. Even a read by the discard's own thread proves nothing, since it
+    /// may be that thread's earlier read-ahead.
+    pub(super) fn keep_stores_from_discard(&self, node: u64, bytes: &Range<u64>) -> Result<()> {
         let inode = self.nodes.inode(node);
         let overlaps = |it: &Discard| it.bytes.start < bytes.end && bytes.start < it.bytes.end;
         // A store needs a descriptor with `O_RDWR`. If one is opened later, its `mmap` drops these pages.
@@ -52,10 +55,14 @@ impl Adapter {
             return Ok(());
         };
         let (discards, settles) = (self.discards.clone(), self.sizes.settles.clone());
-        let may_wait = || !settles.is_blocked(node) && !self.sizes.is_quiescing.load(Relaxed);
-        if reader != 0 && reader == discard.thread {
-            discards.remove_if(node, |it| it.request == discard.request);
-        } else if !await_discard(&discards, &settles, &discard, |has_settle| has_settle && may_wait()) {
+        let began = Instant::now();
+        let may_wait = |has_settle| {
+            has_settle
+                && !settles.is_blocked(node)
+                && !self.sizes.is_quiescing.load(Relaxed)
+                && began.elapsed() < MAX_WAIT_FOR_SETTLE
+        };
+        if !await_discard(&discards, &settles, &discard, may_wait) {
             let reason = "it could store to pages that a punch or a copy is about to discard";
             let pause = Pause::begin(own_mount::number()?, Users::Writers(inode.0), reason);
             discards.set_needs_pause(node, discard.request, true);

@@ -73,7 +73,7 @@ impl Adapter {
         lease.record_user(header.pid, request.offset, caller::watch_progress(header.pid));
         if self.client.is_open_for_writing(inode) {
             self.baselines.record(inode, node, request.offset, &filled.joined());
-            self.keep_stores_from_discard(node, header.pid, &bytes)?;
+            self.keep_stores_from_discard(node, &bytes)?;
         }
         Ok(filled)
     }

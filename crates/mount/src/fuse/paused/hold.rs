@@ -23,6 +23,9 @@ use crate::fuse::processes::{is_exiting, status_field};
 
 /// A tracer that sleeps in `PTRACE_SEIZE` after this long is taken for blocked.
 const MAX_SEIZE_TIME: Duration = Duration::from_millis(100);
+/// A thread that has been told to stop runs no more code of its own, even if it gets no core for long. It is awaited for this long
+/// only so that a child which it is creating is found at once, and not by the next search.
+const MAX_WAIT_FOR_STOP: Duration = Duration::from_millis(100);
 /// A thread is refused for a moment while its last tracer is ending.
 const MAX_REFUSALS: u32 = 20;
 /// The `libc` crate lacks this command of `fcntl`.
@@ -44,7 +47,7 @@ pub struct Hold {
 #[derive(Default)]
 struct Tracing {
     seized: HashSet<u32>,
-    /// Every thread has been seized, and has left its own code.
+    /// Every thread has been seized, and has stopped or had its time for that.
     is_complete: bool,
     has_failed: bool,
     /// The tracer, and when it began the `PTRACE_SEIZE` that it is in.
@@ -54,6 +57,7 @@ struct Tracing {
 /// The kernel sends a process `SIGCONT` when either end of this pipe is closed.
 struct Resumer {
     _ends: (PipeReader, PipeWriter),
+    armed_at: Instant,
 }
 
 impl Hold {
@@ -106,7 +110,8 @@ impl Hold {
         let signal =
             |&thread: &u32| unsafe { libc::syscall(libc::SYS_tgkill, process, thread, libc::SIGSTOP) } == 0;
         let signalled = Vec::from_iter(threads_of(process).into_iter().filter(signal));
-        !signalled.into_iter().any(is_runnable)
+        resumer.as_ref().is_some_and(|it| it.armed_at.elapsed() >= MAX_WAIT_FOR_STOP)
+            || !signalled.into_iter().any(is_runnable)
     }
 }
 
@@ -147,15 +152,14 @@ impl Tracing {
 
 /// Runs on the tracer's thread.
 fn trace(process: u32, tracing: &Mutex<Tracing>, ended: &Receiver<()>) {
-    let (mut tried, mut running) = (HashSet::new(), Vec::new());
+    let (mut tried, mut running) = (HashSet::new(), Vec::<(u32, Instant)>::new());
     loop {
-        // A thread that is still running may be about to start another.
-        running.retain(|&thread| is_runnable(thread));
+        running.retain(|&(thread, seized_at)| seized_at.elapsed() < MAX_WAIT_FOR_STOP && is_runnable(thread));
         let mut new = threads_of(process);
         new.retain(|&thread| tried.insert(thread));
         let is_complete = running.is_empty() && new.is_empty();
         tracing.lock().is_complete = is_complete;
-        running.extend(new.into_iter().filter(|&thread| seize(thread, tracing)));
+        running.extend(new.into_iter().filter(|&it| seize(it, tracing)).map(|it| (it, Instant::now())));
         if ended.recv_timeout(if is_complete { WATCH_INTERVAL } else { POLL_INTERVAL })
             != Err(RecvTimeoutError::Timeout)
         {
@@ -206,6 +210,6 @@ impl Resumer {
                 }
             }
         }
-        Ok(Self { _ends: ends })
+        Ok(Self { _ends: ends, armed_at: Instant::now() })
     }
 }

@@ -95,7 +95,8 @@ impl Search {
             let shared = self.shared.clone();
             THREADS.run(move || shared.look_at_all());
         }
-        let suspects = blocked.into_keys().filter(|process| self.listed.get(process) == Some(&true));
+        let suspects =
+            blocked.into_keys().filter(|&it| self.listed.get(&it) == Some(&true) && !is_own_child(it));
         (state.found.iter().copied().chain(suspects).collect(), has_ended)
     }
 }
@@ -158,6 +159,11 @@ impl Shared {
         };
         CallerMemory::new(thread).maps_file(self.device, is_mapped)
     }
+}
+
+/// The supervisor's serving process uses no page, and the drop needs it.
+fn is_own_child(process: u32) -> bool {
+    processes::status_field(process, "PPid:") == Some(std::process::id().to_string())
 }
 
 /// `None` for a process that has ended, or belongs to the kernel.
