@@ -67,5 +67,5 @@ Timings are from a debug build on four busy cores, beside seven other builds and
 - A system call that is under way still finishes. So a `read` into a mapping can [lose its bytes](bugs/read-into-a-mapping-loses-the-bytes.md) to a discard.
 - A process cannot be paused if a security module hides it, or if it is outside the mount's PID namespace. Nor is a mapping found whose `maps` line names an overlay file system above the mount.
 - If a mount's two processes, or two mounts, pause one process at once, the second uses `SIGSTOP`.
-- A drop that has only gone around a few modified pages causes no pause, so `sendfile` can still take those while no process serves.
+- A drop that has only gone around a few modified pages causes no pause, so [`sendfile` can still take those](bugs/sendfile-takes-a-modified-page-of-a-frozen-mount.md) while no process serves.
 - Some process of the mount must run. See [the frozen mount](bugs/mapping-stays-stale-on-a-cut-off-host.md).

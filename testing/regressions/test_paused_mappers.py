@@ -24,6 +24,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     metric,
     read_file,
@@ -31,6 +32,7 @@ from harness import (
     write_file,
 )
 from harness.workers import Worker, is_paused
+from test_mapped_stores import skip_before_linux_6_16
 from test_short_of_resources import STACK_BYTES, refuse_threads
 
 OLD, NEW = b"old", b"new"
@@ -104,6 +106,23 @@ def test_sendfile_gives_no_old_bytes_to_a_process_that_has_no_mapping(lab: Lab) 
     sender = Worker(prepare)
     overwrite_behind_a_frozen_mount(lab)
     expect_to_wait_until_the_thaw(lab, sender)
+
+
+@known_issue("sendfile-takes-a-modified-page-of-a-frozen-mount")
+def test_sendfile_gives_no_old_bytes_from_the_one_modified_page_of_a_frozen_mount(lab: Lab) -> None:
+    def prepare() -> Callable[[], bytes]:
+        (reading, writing), file = os.pipe(), os.open(here, os.O_RDWR)
+        Mapping(file, PAGE).store(100, b"x")
+        return lambda: os.read(reading, os.sendfile(writing, file, 0, len(OLD)))
+
+    skip_before_linux_6_16()
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, OLD.ljust(PAGE))
+    sender = Worker(prepare)
+    lab.signal(signal.SIGSTOP, "mount-0")
+    write_file(there, NEW, 0)
+    expect(sender.ask(seconds=3) != OLD, "sendfile gives the old bytes after another host's synced write")
 
 
 def debug(pid: int) -> None:
