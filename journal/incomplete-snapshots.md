@@ -17,6 +17,7 @@ Both came from reading the documented exceptions: [the silent omission](bugs/sna
 
 The list has up to 256 paths and a count. Files do not know their parents, so the walk that finds the members also keeps the path of each file that is being written or has dropped writes.
 Only a file that began to be written after the walk had passed it needs a second walk. Below format level 7 the list is only in the leader's memory and its log file.
+Our first version left files out at those levels too. A review showed that a failover would then pass such a snapshot off as complete, so there a schedule still waits.
 
 A file counts until a sync has reported its loss, or it is emptied. So a dead job's log marks each new snapshot until someone runs `sync FILE` or deletes it.
 
@@ -34,3 +35,4 @@ The writer may only be cut off. It then has buffered writes and stores, and will
 | Leave the file out, and say so | Chosen. It needs no change in clients, and a view already hides an entry that leads to no member. |
 
 Leaving a file out has one danger: retention goes by count, so the snapshots that still have the file could all be deleted within the hour. The last of them therefore stays, beyond the count, while the newest snapshot lacks the file.
+If more files are left out than the list can name, no snapshot is deleted.

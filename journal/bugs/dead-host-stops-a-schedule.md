@@ -9,7 +9,7 @@
 **Cause.** A scheduled snapshot failed while an expired session had a write lease in the tree, so as not to cost a cut-off host its writes.
 A session is kept for an hour.
 
-**Fix.** The snapshot [leaves those files out](../incomplete-snapshots.md), and records their names. The schedule keeps the last snapshot that has each of them.
+**Fix.** From format level 7, the snapshot [leaves those files out](../incomplete-snapshots.md), and records their names. The schedule keeps the last snapshot that has each of them.
 
 **Cost.** A file that a dead host was writing is in no new scheduled snapshot for up to an hour, unless some call uses it, or an operator runs `catena forget --host`. The status warns meanwhile.
 

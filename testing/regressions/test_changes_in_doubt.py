@@ -117,7 +117,7 @@ def test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands(
     lab.signal(signal.SIGCONT, "manager-0")
     assert attempt(read_file, reader, 0, len(OLD), seconds=60) == OLD
     lab.do("heal", head)
-    assert "Created" in lab.catena("snapshot", "create", reader.parent, "fenced", check=False).stdout
+    assert lab.catena("snapshot", "create", reader.parent, "fenced", check=False).status in (0, 6)
 
     getattr(lab, outage)(*rest)
     lab.do("start", head)

@@ -79,3 +79,16 @@ def test_a_schedule_records_a_silent_hosts_files_and_keeps_their_last_snapshot(l
     expect(attempt(os.fsync, writer, seconds=60) is None, "the schedule has cost the host its writes")
     expect(eventually(lambda: list(omissions(lab, tree).values()) == [{}], 40), "incomplete snapshots stay")
     assert read_file(tree / "job/log") == b"synced and more"
+
+
+def test_a_restore_by_any_name_of_an_incomplete_file_says_so(lab: Lab) -> None:
+    lab.up()
+    tree = make_tree(lab)
+    os.link(tree / "job/log", tree / "link")
+    os.pwrite(opened(lab.path(1, "tree/link")), b"unsynced", 6)
+    lab.kill("mount-1")
+    assert lab.catena("snapshot", "create", tree, "first", check=False).status == INCOMPLETE
+    for number, name in enumerate(["job/log", "link"]):
+        source, copy = tree / ".snapshots/first" / name, lab.path(0, f"copy-{number}")
+        restored = lab.catena("snapshot", "restore", source, copy, check=False)
+        expect(restored.status == INCOMPLETE, f"a restore of {name} gives {restored}")

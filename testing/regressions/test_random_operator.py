@@ -169,7 +169,7 @@ class Operator:
     def take_a_snapshot(self) -> None:
         name, oldest = f"at-{time.monotonic_ns()}", [record.oldest for record in self.jobs.records]
         created = self.lab.catena("snapshot", "create", self.lab.path(1, "tree"), name, check=False)
-        assert "Created" in created.stdout, created  # It is incomplete if a job has lost writes.
+        assert created.status in (0, 6), created  # It is incomplete if a job has lost writes.
         self.snapshots.append(name)
         for record, first in zip(self.jobs.records, oldest, strict=True):
             record.in_snapshots[f"tree/.snapshots/{name}/{record.file}"] = range(first, record.sent + 1)

@@ -102,15 +102,15 @@ def test_a_forgotten_host_that_returns_gets_errors_and_no_wrong_bytes(lab: Lab) 
     write_file(lab.path(1, "log"), b"synced")
     reader, writer = os.open(lab.path(0, "old"), os.O_RDONLY), opened(lab.path(0, "log"))
     os.pwrite(writer, b"unsync", 0)
-    expect(lab.admin("forget", "--host", "127.0.0.1", check=False).status != 0, "a live host is forgotten")
     with partition(lab):
         os.unlink(lab.path(1, "old"))
-        lab.admin("forget", "--host", host_that_keeps(lab, 16 * MIB))
+        lab.admin("forget", "--host", host := host_that_keeps(lab, 16 * MIB))
         write_file(lab.path(1, "old"), b"n" * 16 * MIB)
     outcomes = [attempt(os.pread, reader, 1, 0), attempt(os.fsync, writer)]
     expect(all(isinstance(it, OSError) for it in outcomes), f"the open files give {outcomes}")
     expect(read_file(lab.path(0, "old"), 0, 1) == b"n", "the host cannot read the new file")
     expect(read_file(lab.path(1, "log")) in (b"synced", b"unsync"), "the synced bytes are damaged")
+    expect(lab.admin("forget", "--host", host, check=False).status != 0, "a live host is forgotten")
 
 
 @pytest.mark.parametrize("unknown", ["meta restarts before the expiry", "the host has many files"])

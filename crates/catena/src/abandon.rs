@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use catena_types::checksum;
 use catena_wire::manager::{Admin, Status, TargetState, UnavailableChain};
 use catena_wire::meta::{POLL_WAIT, Reply, Request};
@@ -14,7 +14,7 @@ use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster, TIMEOUT};
 use crate::status;
 use crate::terminal::{Output, plural};
 
-const LEADERS_TIMEOUT: Duration = Duration::from_secs(30);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -85,29 +85,33 @@ pub fn run(options: &Options) -> Result<()> {
     }
     let total = BTreeSet::from_iter(status.abandoned.iter().chain(&chains)).len() as u64;
     cluster.order(Admin::Abandon(chains))?;
-    await_leaders(&cluster, &status, total).with_context(|| {
-        format!("abandoned {count}, but syncs and renames of their files may succeed until every volume's leader has heard")
-    })?;
-    let next = "'catena status --lost-files' lists the files to delete or restore.";
-    report(true, &format!("{losses}\nAbandoned {count}. {next}"))
-}
-
-/// Returns once each volume's leader knows of so many abandoned chains, and has told its clients. A leader that does not answer, as
-/// while it waits for the lost drives, serves no call, and goes on with the present chain table.
-fn await_leaders(cluster: &Cluster, status: &Status, total: u64) -> Result<()> {
-    let deadline = Instant::now() + LEADERS_TIMEOUT;
+    let mut text = format!(
+        "{losses}\nAbandoned {count}. 'catena status --lost-files' lists the files to delete or restore."
+    );
     for volume in BTreeSet::from_iter(status.metas.iter().filter(|it| it.term.is_some()).map(|it| it.volume))
     {
-        let leader = cluster.meta(status, volume)?;
-        while let Ok(Ok(Reply::Usage(usage))) =
-            leader.call_blocking(&Request::Usage, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)
-            && usage.abandoned_chains.is_some_and(|known| known < total)
-        {
-            ensure!(Instant::now() < deadline, "the leader of volume {volume} gets no chain table");
-            sleep(POLL_WAIT / 4);
+        if let Err(error) = await_leader(&cluster, &status, volume, total) {
+            text += &format!(
+                "\nWarning: syncs and renames of those files may succeed until the leader of volume {volume} has heard of this: {error:#}"
+            );
         }
     }
+    // Each leader tells its clients in the answers to their polls.
     sleep(2 * POLL_WAIT);
+    report(true, &text)
+}
+
+/// Returns once the volume's leader knows of so many abandoned chains. A leader that waits for the lost drives does not answer,
+/// but serves no call either.
+fn await_leader(cluster: &Cluster, status: &Status, volume: u32, total: u64) -> Result<()> {
+    let (leader, deadline) = (cluster.meta(status, volume)?, Instant::now() + LEADER_TIMEOUT);
+    while let Reply::Usage(usage) =
+        leader.call_blocking(&Request::Usage, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??
+        && usage.abandoned_chains.is_some_and(|known| known < total)
+    {
+        ensure!(Instant::now() < deadline, "it gets no chain table");
+        sleep(POLL_WAIT / 4);
+    }
     Ok(())
 }
 

@@ -28,15 +28,17 @@ pub struct Incomplete {
 struct File {
     path: String,
     is_left_out: bool,
+    has_other_names: bool,
 }
 
 impl Incomplete {
     /// `None` if the snapshot is complete.
     pub fn of(directory: impl AsFd, snapshot: &SnapshotInfo) -> Option<Self> {
         let count = Some(snapshot.incomplete_files).filter(|&count| count > 0)?;
-        let file = |Omission { path, is_left_out, .. }| File {
+        let file = |Omission { path, is_left_out, has_other_names, .. }| File {
             path: String::from_utf8_lossy(&path).into(),
             is_left_out,
+            has_other_names,
         };
         let files = snapshots::omissions(directory, &snapshot.name).unwrap_or_default();
         Some(Self {
@@ -49,8 +51,11 @@ impl Incomplete {
     /// Leaves out the files that are known to lie elsewhere than at or below this path in the snapshot.
     pub fn below(mut self, path: &Path) -> Option<Self> {
         let path = path.to_string_lossy();
-        self.count -=
-            self.files.extract_if(.., |file| !Path::new(&file.path).starts_with(&*path)).count() as u64;
+        let is_elsewhere = |file: &mut File| {
+            let own = Path::new(&file.path);
+            !file.has_other_names && own.is_relative() && !own.starts_with(&*path)
+        };
+        self.count -= self.files.extract_if(.., is_elsewhere).count() as u64;
         (self.count > 0).then_some(self)
     }
 

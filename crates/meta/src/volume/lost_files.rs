@@ -33,7 +33,7 @@ impl Volume {
         self.has_lost_files() || *needs_search || !chains.is_empty() && writers.any(|epoch| epoch < *noticed)
     }
 
-    /// Takes in the chain table's list.
+    /// Takes in the chain table's list, which only grows while this process runs.
     pub fn learn_abandoned_chains(&mut self, chains: Vec<ChainId>) {
         if chains.len() > self.abandoned.chains.len() {
             self.abandoned.chains.extend(chains);

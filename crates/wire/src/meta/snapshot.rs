@@ -45,6 +45,8 @@ pub struct Omission {
     /// The snapshot does not have the file at all, because its writer was silent. Otherwise it lacks writes that had been
     /// dropped, and that no sync had reported.
     pub is_left_out: bool,
+    /// It has hard links, which may lie in the snapshot too.
+    pub has_other_names: bool,
 }
 
 /// A rule for taking a directory's snapshots regularly, and for deleting the older ones.

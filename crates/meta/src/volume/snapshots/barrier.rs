@@ -88,7 +88,8 @@ impl Barrier {
                 let is_at_risk =
                     tree.write_epochs.contains_key(&link.inode) || tree.sync_states.contains_key(&link.inode);
                 if is_at_risk && self.paths.len() < MAX_PATHS {
-                    self.paths.insert(link.inode, tree.path(directory, &link.name));
+                    self.paths
+                        .insert(link.inode, tree.relative_to(self.root, tree.path(directory, &link.name)));
                 }
                 self.unread.extend((link.kind == Kind::Directory).then_some((link.inode, 0)));
                 cost += 1;

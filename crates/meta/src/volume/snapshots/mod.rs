@@ -187,6 +187,10 @@ impl Volume {
         // Nobody has asked for a scheduled snapshot, so it must not cost a host its writes.
         let left_out =
             if waiter.is_scheduled { self.members_with_expired_writers(waiter) } else { BTreeSet::new() };
+        // A later leader could take a snapshot without those files for complete, so the schedule tries again later.
+        if !left_out.is_empty() && !self.tree.format_level.allows(Feature::SnapshotOmissions) {
+            return Err(Error::SnapshotTimedOut.into());
+        }
         let container = self.tree.container_of(directory);
         let recalled = self.recall_for(&[container.unwrap_or(directory)], &[]);
         self.quiesce_members(waiter, &left_out).and(recalled)?;

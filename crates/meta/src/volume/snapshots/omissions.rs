@@ -4,21 +4,30 @@
 //! snapshot leaves out the files of an expired writer. That host may only be cut off: taking its leases would drop its writes,
 //! and if it kept them, it would change the snapshot's chunks in place.
 //!
-//! With [`Feature::SnapshotOmissions`] the record is in the tree. Without, only the leader that took the snapshot has it.
+//! With [`Feature::SnapshotOmissions`] the record is in the tree. Without, only the leader that took the snapshot has it,
+//! and no file is left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use catena_types::{Feature, InodeId};
 use catena_wire::meta::{Error, MAX_OMISSIONS, Name, Omission, Reply, Requester, Response};
 
-use crate::tree::{Change, Omissions};
+use crate::tree::{Change, Omissions, Tree};
 use crate::volume::Volume;
 
 /// The omissions of each snapshot that has any, by its ID.
 pub type OmissionsById = BTreeMap<u64, Omissions>;
 
+impl Tree {
+    /// Makes a path from the volume's root relative to a directory above it. One that was too long to keep its first names stays
+    /// as it is.
+    pub(super) fn relative_to(&self, directory: InodeId, path: Name) -> Name {
+        path.strip_prefix(&self.path(directory, b"")[..]).map(<[u8]>::to_vec).unwrap_or(path)
+    }
+}
+
 impl Volume {
-    /// `paths` has those that are known already, from the volume's root.
+    /// `paths` has those that are known already, relative to `root`.
     pub(super) fn describe_omissions(
         &self,
         root: InodeId,
@@ -27,12 +36,12 @@ impl Volume {
     ) -> Omissions {
         let all = || left_out.iter().chain(with_dropped_writes.difference(left_out)).copied();
         let unnamed = all().take(MAX_OMISSIONS).filter(|file| !paths.contains_key(file));
-        paths.extend(self.tree.find_below(root, &unnamed.collect()));
-        let prefix = self.tree.path(root, b"");
+        let found = self.tree.find_below(root, &unnamed.collect()).into_iter();
+        paths.extend(found.map(|(file, path)| (file, self.tree.relative_to(root, path))));
         let describe = |inode| {
-            let path = paths.get(&inode)?;
-            let path = path.strip_prefix(&prefix[..]).unwrap_or(path).to_vec();
-            Some(Omission { inode, path, is_left_out: left_out.contains(&inode) })
+            let (path, has_other_names) =
+                (paths.get(&inode)?.clone(), self.tree.record(inode).ok()?.links > 1);
+            Some(Omission { inode, path, is_left_out: left_out.contains(&inode), has_other_names })
         };
         Omissions {
             count: all().count() as u64,
@@ -87,9 +96,14 @@ impl Volume {
         Ok(Reply::Omissions(omissions.map(|it| it.files.clone()).unwrap_or_default()))
     }
 
-    /// Those of a schedule's snapshots, given oldest first, that have the last version of a file which the newest has left out.
+    /// Those of a schedule's snapshots, given oldest first, that may have the last version of a file which the newest has left out.
     pub(super) fn last_holders_of_left_out(&self, ids: &[u64]) -> BTreeSet<u64> {
         let newest = ids.last().and_then(|&id| self.omissions_of(id));
+        let has_unnamed =
+            |it: &Omissions| it.count > MAX_OMISSIONS as u64 && it.files.iter().all(|it| it.is_left_out);
+        if newest.is_some_and(has_unnamed) {
+            return ids.iter().copied().collect();
+        }
         let left_out = newest.into_iter().flat_map(|it| &it.files).filter(|file| file.is_left_out);
         let last_holder =
             |file: &Omission| ids.iter().rfind(|&&id| self.tree.snapshots.view_of(id, file.inode).is_some());
