@@ -11,6 +11,7 @@ import signal
 import tarfile
 import time
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -610,21 +611,22 @@ def change_unheard(lab, old, change, hold_reply, release_reply):
     raise AssertionError("the change never reached meta")
 
 
-def remove_for_good(lab, remove):
-    """Meta keeps a file that a silent host may have open, until a call lacks room."""
+def remove_unheard(lab: Lab, remove: Callable[[], object], inode: str) -> None:
+    """Meta keeps a file that a silent host may have open, until that host is forgotten."""
     free_inodes = os.statvfs(lab.path(1)).f_ffree
     remove()
-    lab.admin("quota", "--files", "1")
-    assert isinstance(attempt(os.mkdir, lab.path(1, "no room")), OSError)
-    lab.admin("quota", "--files", "none")
-    wait_until(lambda: os.statvfs(lab.path(1)).f_ffree > free_inodes, "the inode has gone")
+    (silent,) = wait_until(lambda: lab.status()["silent_hosts"], "the host's session has expired")
+    if inode == "gone":
+        lab.admin("forget", "--host", silent["host"])
+        wait_until(lambda: os.statvfs(lab.path(1)).f_ffree > free_inodes, "the inode has gone")
 
 
-def test_a_create_that_is_answered_while_its_host_is_frozen_takes_effect_once(lab):
+@pytest.mark.parametrize("inode", ["kept", "gone"])
+def test_a_create_that_is_answered_while_its_host_is_frozen_takes_effect_once(lab, inode):
     lab.up()
     freeze, thaw = (functools.partial(lab.signal, it, "mount-0") for it in (signal.SIGSTOP, signal.SIGCONT))
     create, there = change_unheard(lab, None, lambda it: os.open(it, os.O_WRONLY | os.O_CREAT), freeze, thaw)
-    remove_for_good(lab, there.unlink)
+    remove_unheard(lab, there.unlink, inode)
     # Host 0 must read the reply before it learns that its session has expired.
     lab.do("cut", "mount-0")
     thaw()
@@ -635,7 +637,8 @@ def test_a_create_that_is_answered_while_its_host_is_frozen_takes_effect_once(la
 
 
 @pytest.mark.parametrize("call", ["truncate", "open"])
-def test_a_truncate_whose_reply_was_lost_spares_the_next_file_of_that_name(lab, call):
+@pytest.mark.parametrize("inode", ["kept", "gone"])
+def test_a_truncate_whose_reply_was_lost_spares_the_next_file_of_that_name(lab, call, inode):
     def empty(path):
         return os.truncate(path, 0) if call == "truncate" else os.open(path, os.O_WRONLY | os.O_TRUNC)
 
@@ -644,7 +647,7 @@ def test_a_truncate_whose_reply_was_lost_spares_the_next_file_of_that_name(lab, 
     heal = functools.partial(lab.do, "heal", "mount-0")
     truncate, there = change_unheard(lab, b"old", empty, cut, heal)
     write_file(lab.path(1, "new"), b"new")
-    remove_for_good(lab, lambda: os.rename(lab.path(1, "new"), there))
+    remove_unheard(lab, lambda: os.rename(lab.path(1, "new"), there), inode)
     heal()
     assert truncate.has_ended(60)
     expect(read_file(there) == b"new", "one call has emptied two files")
