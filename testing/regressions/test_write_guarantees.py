@@ -20,6 +20,7 @@ from harness import (
     HUNG,
     MIB,
     PAGE,
+    Lab,
     Mapping,
     attempt,
     checked,
