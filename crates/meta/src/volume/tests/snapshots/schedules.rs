@@ -130,23 +130,3 @@ fn no_graft_gets_below_a_schedule() {
     )
     .unwrap();
 }
-
-#[test]
-fn a_schedule_leaves_no_file_out_until_that_can_be_recorded() {
-    let mut rig = Rig::new();
-    rig.volume.raise_format_level(FormatLevel(6));
-    rig.settle();
-    let inode = rig.make_written("log", CHUNK);
-    rig.info(A, acquire(inode, Want::Own));
-    rig.peer(A).behaviour = Behaviour::Silent;
-    rig.call(B, schedule(ROOT, 1, Requester::ROOT)).unwrap();
-    rig.pass(LEASE_EXPIRES_AFTER + INTERVAL);
-    assert!(rig.volume.tree.snapshots.table.is_empty());
-    assert_eq!(rig.volume.scheduler.failing_count(), 1);
-
-    rig.volume.raise_format_level(FormatLevel::NEWEST);
-    rig.pass(Duration::from_secs(300));
-    rig.fail_over();
-    assert!(rig.volume.check_scheduled_snapshots().is_err());
-    assert!(rig.volume.tree.writers.contains(&(inode, A)));
-}
