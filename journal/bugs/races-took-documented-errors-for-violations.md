@@ -8,7 +8,7 @@ With `--faults pause` it stopped with "cannot enter", because the frozen host's 
 **Found by.** CI, when it first replayed the seeds that had once failed.
 
 **Cause.** The harness is older than two rules of release 0.3.0. An unlock releases the lock and gives `EIO` if changes to a file that its process has mapped were dropped meanwhile.
-And a process that has lost an exclusive lock can change no file through that mount until it closes the descriptor. One process plays all the rounds, so one round's loss reaches the others. The mounts' logs name both reasons.
+And a process that has lost an exclusive lock can change no file through that mount until it closes the descriptor. One process plays all the rounds, so one round's loss reaches the others. The mounts' logs name both reasons. Release 0.3.0 and its harness fail in the same two ways, with seeds 628793 and 596849.
 
 **Fix.** The checker should allow that error on a host that crashes, and require that the lock is released. A round whose frail host cannot make its directory should begin on another host.
 
