@@ -22,7 +22,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
 | [While a volume is down, its root's owner can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md) | broken promise |
-| [The races take two documented errors for violations](races-took-documented-errors-for-violations.md) | faulty test |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
@@ -673,6 +672,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: every read to the end of a file asked the kernel for the process's mappings](python-whole-reads-listed-the-mappings.md) | other |
 | [At the quota, a file that had been in a snapshot could not be overwritten or shortened](quota-refuses-overwrites-after-a-snapshot.md) | broken promise |
 | [Races took a long search for a call that hangs](races-took-a-long-search-for-a-hang.md) | broken promise |
+| [The races took two documented errors for violations](races-took-documented-errors-for-violations.md) | faulty test |
 | [A lock that another thread had unlocked gave `EIO` at the next failover](racing-lock-and-unlock-gave-eio-at-a-failover.md) | broken promise |
 | [With thousands of volumes, evicting a rack took far too long](rack-loss-was-evicted-slowly-under-many-volumes.md) | broken promise |
 | [The mount took a wait for its own memory map for a wait for a page](raise-was-given-up-for-a-memory-lock.md) | broken promise |
