@@ -27,7 +27,8 @@ The test of a crash then showed a repetition that was refused too, in 1 run of 8
   Lowering the size before such a refusal was built, and helped in none of 22 runs.
 - The call is killed while no process serves. The kernel takes back a request that has not been read (`request_wait_answer` in `fs/fuse/dev.c`).
 
-The mount also lets an append through to that refusal if over 1,024 such files are open, or if a crash fails a `rename`, `link` or `unlink` ahead of it.
+The mount also lets an append through to that refusal if over 1,024 such files are open, if a punch is ahead of it, or if a crash fails a `rename`, `link` or `unlink` ahead of it.
+Those refusals are needless, and not the kernel's. `catena-test races --faults expiry,crash` with seed 687431 met one: `EINTR` for an append behind a punch that failed.
 So does the supervisor if it finds no descriptor for the file in `/proc/PID/fd`: the file is only registered with a ring, or a thread has it in a table of its own.
 
 **Cost.** On a host that has been cut off for eight seconds, calls that need the inode lock of such a file cannot be killed until the host is back, or its mount is stopped.
