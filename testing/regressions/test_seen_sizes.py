@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -24,17 +25,19 @@ from harness import (
 from harness.reads import Reader, remembered_size
 
 
-@pytest.mark.parametrize("mode", [0x11, 0x03], ids=["ZERO_RANGE", "PUNCH_HOLE"])
-@pytest.mark.parametrize("host", [0, 4], ids=["same host", "other host"])
-def test_after_part_of_a_write_has_been_zeroed_its_rest_can_be_read(lab: Lab, mode: int, host: int) -> None:
-    """Host 0 zeroes. The frozen host only keeps meta from starting the next round of notices."""
+def read_beside_unannounced_growth(lab: Lab, host: int, call: Callable[[int], object]) -> bytes:
+    """Makes `call` through a descriptor of host 0, while a write of the third and fourth pages has not
+    returned. Then reads the fourth on `host`.
 
-    def zero_and_read() -> bytes:
-        checked(libc.fallocate(ours, mode, 2 * PAGE, PAGE))
+    The frozen host only keeps meta from starting the next round of notices."""
+
+    def call_and_read() -> bytes:
+        call(ours)
         return reader.read("io_submit", 3 * PAGE, PAGE)
 
     lab.up(mounts=5)
-    paths = lab.paths("file")
+    lab.path(1, "tree").mkdir()
+    paths = lab.paths("tree/file")
     write_file(paths[1], b"a" * PAGE)
     first, second = (os.open(paths[writer], os.O_WRONLY) for writer in (1, 2))
     os.pwrite(first, b"a", 0)
@@ -44,20 +47,38 @@ def test_after_part_of_a_write_has_been_zeroed_its_rest_can_be_read(lab: Lab, mo
     in_thread(os.pwrite, first, b"b" * PAGE, PAGE)
     wait_until(lambda: remembered_size(reader.descriptor) == 2 * PAGE, "the first round has begun")
     write = in_thread(os.pwrite, second, b"c" * 2 * PAGE, 2 * PAGE).settle(1)
-    calls = in_thread(zero_and_read)
-    calls.has_ended(1)  # The zeroing may wait for the frozen host.
+    calls = in_thread(call_and_read)
+    calls.has_ended(2)  # The call may wait for the frozen host.
     lab.signal(signal.SIGCONT, "mount-3")
-    found = calls.result()
     write.result()
-    came_first = read_file(paths[1], 2 * PAGE, 1) == b"c"
+    return calls.result()
+
+
+@pytest.mark.parametrize("mode", [0x11, 0x03], ids=["ZERO_RANGE", "PUNCH_HOLE"])
+@pytest.mark.parametrize("host", [0, 4], ids=["same host", "other host"])
+def test_after_part_of_a_write_has_been_zeroed_its_rest_can_be_read(lab: Lab, mode: int, host: int) -> None:
+    found = read_beside_unannounced_growth(
+        lab, host, lambda file: checked(libc.fallocate(file, mode, 2 * PAGE, PAGE))
+    )
+    came_first = read_file(lab.path(1, "tree/file"), 2 * PAGE, 1) == b"c"
     expect(came_first or found == b"c" * PAGE, f"of the rest of the write, a read gives {summary(found)}")
+
+
+def test_what_a_snapshot_holds_can_be_read_on_every_host(lab: Lab) -> None:
+    found = read_beside_unannounced_growth(
+        lab, 4, lambda _: lab.catena("snapshot", "create", lab.path(0, "tree"), "taken")
+    )
+    held = read_file(lab.path(1, "tree/.snapshots/taken/file"), 3 * PAGE)
+    expect(
+        not held or found == held, f"of a write that the snapshot holds, a later read gives {summary(found)}"
+    )
 
 
 def test_after_part_of_a_record_has_been_replaced_its_rest_can_be_read(lab: Lab) -> None:
     """The appender is frozen while meta has its record, so the follower hears of it only after 100 ms."""
     lab.up()
     late_writes = 0
-    for turn in range(5):
+    for turn in range(50):
         here, there = lab.paths(f"file-{turn}")
         log = os.open(there, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         ours, reader = os.open(here, os.O_WRONLY), Reader(here)
@@ -69,7 +90,7 @@ def test_after_part_of_a_record_has_been_replaced_its_rest_can_be_read(lab: Lab)
         append = in_thread(os.write, log, b"c" * 2 * PAGE).settle(0.05)
         freeze(lab.pid("mount-1"))
         lab.signal(signal.SIGCONT, "meta-0")
-        time.sleep(0.01 * (turn + 1))
+        time.sleep(0.01 * (turn % 5 + 1))
         os.pwrite(ours, b"o", 5)
         found = reader.read("io_submit", PAGE, PAGE)
         lab.signal(signal.SIGCONT, "mount-1")
@@ -77,6 +98,8 @@ def test_after_part_of_a_record_has_been_replaced_its_rest_can_be_read(lab: Lab)
         if read_file(there, 4, 3) == b"coc":
             late_writes += 1
             expect(found == b"c" * PAGE, f"of the rest of the record, a read gives {summary(found)}")
+        if late_writes == 3:
+            break
     assert late_writes > 0
 
 
