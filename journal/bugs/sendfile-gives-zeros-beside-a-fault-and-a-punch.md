@@ -14,11 +14,11 @@ After 25 attempts the mount answered the fault anyway. The page then served `sen
 - The size is [lowered before the other host's truncate returns](../seen-sizes.md). So the rest concerns only a truncate that runs at the same time as the punch.
 - The read waits for a holder of the lock that only needs a core.
 - If an append's caller undoes a lowering that was made without the lock, the mount repeats it while the first still waits for the page.
-- A punch, and a `ZERO_RANGE` with `FALLOC_FL_KEEP_SIZE`, lower the size before they change the file, as `lseek` does.
-- If the size is still too large and the last page is being read, the zeroing fails in place of the read. It gives `EINTR` if it has changed nothing, and otherwise `EIO`.
-  The usual reason is that the kernel ignores sizes during a `ZERO_RANGE` that may extend the file (`set_bit(FUSE_I_SIZE_UNSTABLE, &fi->state)` in `fuse_file_fallocate`).
+- A punch, and a `ZERO_RANGE` with `FALLOC_FL_KEEP_SIZE`, lower the size before they change the file, as `lseek` does, and again afterwards under the lease that they keep.
+- The kernel ignores sizes during a `ZERO_RANGE` that may extend the file (`set_bit(FUSE_I_SIZE_UNSTABLE, &fi->state)` in `fuse_file_fallocate`).
+  If the size is too large and the last page is being read, that call fails in place of the read. It gives `EINTR` if it has changed nothing, and otherwise `EIO`.
 
 A fault can still get `SIGBUS`, and `sendfile` `EINTR`, if it arrives in the moment between the answer to such a call and the kernel's zeroing, or if another host shortens the file during this host's truncate of that page.
 
 **Test.** `test_sendfile_gives_no_zeros_beside_a_fault_and_a_starved_chmod`, `test_sendfile_gives_no_zeros_beside_a_fault_and_a_punch` and `test_sendfile_gives_no_zeros_beside_a_fault_a_punch_and_a_truncate`
-in `testing/regressions/test_remembered_size.py`.
+in `testing/regressions/test_remembered_size.py`, and `test_a_punch_and_a_fault_succeed_although_a_truncate_overtakes_the_punch` there.

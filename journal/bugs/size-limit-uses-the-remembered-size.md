@@ -16,6 +16,7 @@ Every descriptor that can read follows, and so does one that is opened with `O_A
 No notification lowers that size, and a call that does needs the inode lock. Two cases remain:
 
 - While a program on the follower keeps that lock, the size stays too large. The truncate waits for 250 ms, or for 10 ms if the lock's holder is itself waiting for a round of notices. The size is lowered as soon as the lock is free.
+  That limit on the wait is ours, and applies whatever delays the lowering: also a slow meta, an overloaded host, or a lease that the truncate's host keeps until its call has returned. Without it, such a truncate would never end.
 - A descriptor that was opened only for writing, before the limit was set, does not follow. The mount is not told of `setrlimit`.
 
 **Cost.** See [the journal](../seen-sizes.md#costs). An `open` with `O_APPEND` reads the caller's limits from `/proc`. Under a limit, other hosts' appends then wait for this host as for a reader, which takes up to 11 s if it has died.

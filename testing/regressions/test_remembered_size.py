@@ -274,11 +274,31 @@ def test_sendfile_gives_no_zeros_beside_a_fault_and_a_punch(lab: Lab, kind: str)
 
 @pytest.mark.parametrize("kind", ZEROINGS)
 def test_sendfile_gives_no_zeros_beside_a_fault_a_punch_and_a_truncate(lab: Lab, kind: str) -> None:
-    """The zeroing has the inode lock before the size is lowered. It may fail, but the fault may not."""
+    """The zeroing has the inode lock before the lowering. Only one that may extend the file may fail."""
     lab.up()
     for turn in range(10):
         outcome = zero_beside_a_fault(lab, f"file-{turn}", ZEROINGS[kind], has_truncate_returned=False)
-        assert outcome == 0 or isinstance(outcome, OSError) and outcome.errno in (errno.EINTR, errno.EIO)
+        has_yielded = isinstance(outcome, OSError) and outcome.errno in (errno.EINTR, errno.EIO)
+        assert outcome == 0 or (has_yielded and kind == "ZERO_RANGE")
+
+
+def test_a_punch_and_a_fault_succeed_although_a_truncate_overtakes_the_punch(lab: Lab) -> None:
+    """Host 2's lease holds the truncate up at meta, and the punch behind it."""
+    lab.up(mounts=3)
+    for turn in range(3):
+        descriptor, mapping = mapped_file(lab, name := f"file-{turn}")
+        checked(libc.madvise(mapping.address, PAGE, mmap.MADV_RANDOM))
+        Mapping(os.open(lab.path(2, name), os.O_RDONLY), PAGE, writable=False).load(0, 1)
+        os.fstat(descriptor)
+        theirs = os.open(lab.path(1, name), os.O_WRONLY)
+        freeze(lab.pid("mount-2"))
+        truncate = in_thread(os.ftruncate, theirs, 10).settle(0.1)
+        punch = in_thread(libc.fallocate, descriptor, ZEROINGS["PUNCH_HOLE"], 20, 1).settle(0.1)
+        fault = in_thread(mapping.try_load, 0, 10).settle(0.1)
+        lab.signal(signal.SIGCONT, "mount-2")
+        outcomes = punch.outcome(), fault.outcome(), truncate.outcome()
+        expect(outcomes == (0, b"a" * 10, None), f"the punch, the fault and the truncate give {outcomes}")
+        assert sent(descriptor, 0, PAGE) == b"a" * 10
 
 
 @pytest.mark.parametrize("call", ["sendfile", "splice", "write"])

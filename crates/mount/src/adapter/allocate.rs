@@ -46,6 +46,9 @@ impl Adapter {
                 self.sizes.raise(node, true, &published).map_err(|_| Errno::IO)?;
             }
             self.sizes.show_zeroed(inode).map_err(|_| Errno::IO)?;
+            if !extends {
+                self.sizes.lower_after_punch(&lock, keeper.is_some()).map_err(|_| Errno::IO)?;
+            }
         }
         if extends {
             // If the answer raised the size, the kernel would zero the last page from its old size on.
@@ -53,7 +56,7 @@ impl Adapter {
         }
         if mode & !libc::FALLOC_FL_KEEP_SIZE != 0 {
             // The range has been zeroed, so the error must not say that nothing has changed.
-            if self.sizes.would_block_last_page(&lock, &(offset..end), 0) != Ok(false) {
+            if extends && self.sizes.would_block_last_page(&lock, &(offset..end), 0) != Ok(false) {
                 return Err(Errno::IO);
             }
             lock.punch();

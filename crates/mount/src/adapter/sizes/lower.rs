@@ -55,7 +55,7 @@ impl Sizes {
     }
 
     pub(super) fn lower(self: &Arc<Self>, lock: InodeLock, fetch: Fetch) -> Result<()> {
-        let Some(mut lowering) = self.find_smaller(&lock, fetch)? else { return Ok(()) };
+        let Some(mut lowering) = self.find_smaller(&lock, fetch, false)? else { return Ok(()) };
         let size = lock.resize(lowering.found.size);
         let _changing = self.changing.read();
         lock.apply(Attributes { size, ..lowering.found })?;
@@ -65,13 +65,18 @@ impl Sizes {
 
     /// The same under the lock of an `lseek`. Fails with `EIO` if the kernel keeps ignoring the size.
     pub(super) fn lower_by_stat(self: &Arc<Self>, lock: &InodeLock, fetch: Fetch) -> Result<()> {
+        self.lower_by_stats(lock, fetch, false)
+    }
+
+    /// `is_kept` says that the caller keeps the lease.
+    fn lower_by_stats(self: &Arc<Self>, lock: &InodeLock, fetch: Fetch, is_kept: bool) -> Result<()> {
         let node = lock.node;
         for _ in 0..MAX_STATS {
             let settle = self.settles.begin(node, Means::Stat)?;
             while self.client.may_miss_sizes(self.inode(node)) || !settle.await_request(BRIEF_WAIT)? {
                 pause()?;
             }
-            let Some(mut lowering) = self.find_smaller(lock, fetch)? else { return Ok(()) };
+            let Some(mut lowering) = self.find_smaller(lock, fetch, is_kept)? else { return Ok(()) };
             let found = lowering.found;
             let size = lock.answer_as(Caller::Mount, Some(found.size)).unwrap_or(found.size);
             let outcome =
@@ -100,6 +105,19 @@ impl Sizes {
             self.lower_by_stat(lock, &fetch)?;
         }
         Ok(())
+    }
+
+    /// Call after the punch has changed the file, since another host's truncate may have come just before. `is_kept` says that
+    /// the punch keeps the lease. A recall may then be waiting, so nothing here may ask meta or need a second keeper.
+    pub fn lower_after_punch(self: &Arc<Self>, lock: &InodeLock, is_kept: bool) -> Result<()> {
+        let inode = self.inode(lock.node);
+        let fetch = || Ok(self.client.published_attributes(inode)?.size);
+        let high = self.look(lock.node, RememberedSize::high);
+        match self.client.followed_size(inode) {
+            Some(size) if size < high && is_kept => self.lower_by_stats(lock, &fetch, true),
+            Some(size) if size < high => self.lower_before_punch(lock),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the kernel's size once it has acted on the answer. It may be waiting for a write-back, which a truncate holds up
@@ -143,9 +161,16 @@ impl Sizes {
     }
 
     /// If the file is no shorter than the kernel believes, this raises the size instead.
-    fn find_smaller(self: &Arc<Self>, lock: &InodeLock, fetch: Fetch) -> Result<Option<Lowering>> {
+    fn find_smaller(
+        self: &Arc<Self>,
+        lock: &InodeLock,
+        fetch: Fetch,
+        is_kept: bool,
+    ) -> Result<Option<Lowering>> {
         let (node, inode) = (lock.node, self.inode(lock.node));
-        self.client.resume_following(inode).errno()?;
+        if !is_kept {
+            self.client.resume_following(inode).errno()?;
+        }
         lock.measure()?;
         lock.begin_resize();
         let remembered = self.look(node, RememberedSize::high_once_raised);
@@ -156,14 +181,11 @@ impl Sizes {
                 pause()?;
             }
             let correction = Correction { nodes, node, applied: None };
-            let found = self
-                .client
-                .getattr_if_heard(inode)
-                .or_else(|_| self.client.published_attributes(inode))
-                .errno()?;
+            let heard = (!is_kept).then(|| self.client.getattr_if_heard(inode).ok()).flatten();
+            let found = heard.map_or_else(|| self.client.published_attributes(inode), Ok).errno()?;
             // The kernel is about to zero part of a page, which the write-back of a stale page would take for stores.
             self.client.await_current_pages(inode).errno()?;
-            if lock.needs_keeper(is_inside_a_page(size)) {
+            if !is_kept && lock.needs_keeper(is_inside_a_page(size)) {
                 let keeper = keeper.insert(self.client.lease_keeper(inode).errno()?);
                 size = loop {
                     match self.client.keep_lease_for_size(keeper).errno()? {

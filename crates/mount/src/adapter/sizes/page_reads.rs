@@ -221,7 +221,8 @@ impl Sizes {
             return Ok(false);
         }
         lock.measure()?;
-        let size = self.client.size(self.inode(node)).errno()?.max(min_size);
+        // `getattr` could wait for a recall, which waits for the caller's keeper.
+        let size = self.client.published_attributes(self.inode(node)).errno()?.size.max(min_size);
         Ok(size < self.look(node, RememberedSize::high)
             && is_inside_a_page(size)
             && (zeroed.start / page..zeroed.end.div_ceil(page)).contains(&(size / page))
