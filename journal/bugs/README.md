@@ -34,6 +34,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
@@ -376,7 +377,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`lseek` to the end gave the size from before another host's truncate](seek-to-the-end-gave-an-old-size.md) | wrong answer |
 | [A size that another host had seen disappeared](seen-size-disappears.md) | wrong answer |
 | [`sendfile` and `splice` gave zeros past the end with no second caller](sendfile-gave-zeros-with-no-second-caller.md) | wrong answer |
-| [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
 | [`sendfile` and `splice` give zeros past the end of a file](sendfile-gives-zeros-past-the-end.md) | wrong answer |
 | [Overwrites of a shared file changed neither `mtime` nor `ctime`](shared-overwrites-leave-the-times-unchanged.md) | wrong answer |
 | [The size of another host's slice outlasted this host's truncate](size-of-a-slice-undid-a-truncate.md) | wrong answer |

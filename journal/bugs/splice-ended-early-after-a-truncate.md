@@ -20,5 +20,7 @@ Two other causes had been suspected: the follower's kernel had lost a size that 
 - Before a notice or an `open` skips a raise because the kernel should have the size, the mount asks the kernel. If the size has been lost, it logs a warning and raises it again.
 - A follower [no longer answers with its own older size](owner-missed-a-size-that-another-host-had-seen.md) during its last commit.
 
+**Hunt.** The outside check ran on the fix for about 12 minutes in all, with no fault and 186,000 calls, and showed no outdated size. An hour had been planned.
+
 **Test.** `test_a_truncate_whose_answer_a_recall_overtakes_waits_for_a_new_follower` in `testing/regressions/test_seen_sizes.py`, `a_reply_that_a_recall_overtook_still_tells_of_a_follower` in `crates/client/src/inode.rs`,
 and `a_size_that_the_kernel_has_lost_is_raised_again` in `crates/mount/src/kernel/sizes.rs`.

@@ -38,6 +38,8 @@ impl Adapter {
             return read(ReadKind::PageCache);
         }
         let mut fit = PageFit::new(&self.sizes, node, bytes.clone());
+        let call = move || caller::system_call(header.pid);
+        let may_be_fault = || self.inspections.run(header, call) != Some(caller::SystemCall::Splice);
         self.kept_pages.note_page_read(inode, node, bytes.clone());
         self.windows.note_page_read(node, bytes.clone());
         if self.client.is_open_for_writing(inode) {
@@ -61,7 +63,7 @@ impl Adapter {
                 }
                 self.note_mapped(node);
                 let filled = read(ReadKind::PageCache)?;
-                Ok(fit.end(&filled)?.then_some(filled))
+                Ok(fit.end(&filled, may_be_fault)?.then_some(filled))
             })?;
             // Drops no longer go around this read, so one that begins after this check drops these pages too.
             if let Some(filled) =

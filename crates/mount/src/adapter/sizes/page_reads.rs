@@ -24,7 +24,7 @@ use crate::memory::ReadData;
 
 /// After this many attempts, a holder of the inode lock that has made no request is taken to be waiting for the read.
 const MAX_BLOCKED_ATTEMPTS: u32 = 25;
-/// The same, about two seconds, for a read whose failure could be a `SIGBUS` inside the file.
+/// The same, about two seconds, for a fault inside the file that waits only for the mount.
 const MAX_BLOCKED_ATTEMPTS_OF_FAULT: u32 = 1000;
 /// How long a read that waits for the followers may hold up this host's truncate or punch. A dead follower has expired by then.
 /// A living one is probably waiting for that very call.
@@ -117,17 +117,17 @@ impl<'sizes> PageFit<'sizes> {
         let would_be_zeroed = sizes.files.look(node, |file| {
             matches!(file.size.update(), Update::Answered { request, .. } if Some(request) == file.zeroing_request)
         });
-        self.try_again(is_inside && would_be_zeroed != Some(true))
+        self.try_again(|| is_inside && would_be_zeroed != Some(true))
     }
 
     /// Call under the lease, once the bytes have been read. Returns false if the read must start again.
-    pub fn end(&mut self, filled: &ReadData) -> Result<bool> {
+    pub fn end(&mut self, filled: &ReadData, may_be_fault: impl FnOnce() -> bool) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
         let end = self.bytes.start + filled.length() as u64;
         if let Some(from) = self.zeroed_from.filter(|&from| from < end)
             && filled.joined()[from.saturating_sub(self.bytes.start) as usize..].iter().any(|&byte| byte != 0)
         {
-            return self.try_again(false);
+            return self.try_again(|| false);
         }
         let may_be_longer = |it: &RememberedSize| it.high() > end || it.update() != Update::None;
         if end == self.bytes.end || !sizes.look(node, may_be_longer) || remembered_size(node)? <= end {
@@ -144,11 +144,16 @@ impl<'sizes> PageFit<'sizes> {
             }
             sizes.lower_without_lock(node);
         }
-        if end > self.bytes.start && may_be_one_folio(&self.bytes) {
-            self.max_blocked_attempts = MAX_BLOCKED_ATTEMPTS_OF_FAULT;
-        }
-        // Even a page that a fault has asked for would give its zeros to `sendfile`.
-        self.try_again(false)
+        let is_inside = end > self.bytes.start;
+        // The mount's own lowering ends by itself. A program's answered call may be waiting for this page.
+        let is_call = matches!(
+            sizes.look(node, RememberedSize::update),
+            Update::Answered { caller: Caller::Thread(_), .. }
+        );
+        let is_patient = is_inside && !is_call && may_be_one_folio(&self.bytes);
+        self.max_blocked_attempts =
+            if is_patient { MAX_BLOCKED_ATTEMPTS_OF_FAULT } else { MAX_BLOCKED_ATTEMPTS };
+        self.try_again(|| is_inside && may_be_fault())
     }
 
     /// Whether the caller of an update may still be in that call, but waits for no page. It is safe to wait for such a thread.
@@ -168,8 +173,9 @@ impl<'sizes> PageFit<'sizes> {
     }
 
     /// If the read is in the way of the settle, it fails: the kernel repeats read-ahead by itself, and past the end `SIGBUS` is
-    /// right. A fault is answered instead if its page `is_right` whichever size the kernel has.
-    fn try_again(&mut self, is_right: bool) -> Result<bool> {
+    /// right. Only a fault inside the file `must_succeed`. Its page is right for a mapping, and the settle drops it. Until then
+    /// `sendfile` can give out its zeros: see `journal/bugs/sendfile-gives-zeros-beside-a-fault-and-a-punch.md`.
+    fn try_again(&mut self, must_succeed: impl FnOnce() -> bool) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
         sizes.adjust_soon(node);
         std::thread::sleep(Duration::from_millis(1));
@@ -182,7 +188,7 @@ impl<'sizes> PageFit<'sizes> {
         self.blocked_attempts += u32::from(!is_served && sizes.settles.is_blocked(node));
         if self.blocked_attempts < self.max_blocked_attempts {
             pause().map(|()| false)
-        } else if may_be_one_folio(&self.bytes) && is_right {
+        } else if may_be_one_folio(&self.bytes) && must_succeed() {
             // Otherwise the kernel might take the end of a short answer for its size.
             sizes.device.drop_attributes(node);
             Ok(true)
@@ -202,7 +208,7 @@ impl Drop for PageFit<'_> {
 
 impl Sizes {
     /// Whether the kernel, if it were told that `zeroed` has been zeroed, would keep the inode lock while it waits for a read of
-    /// the file's last page, which needs that lock to lower the size. That read could only fail, perhaps with `SIGBUS`, so the
+    /// the file's last page, which needs that lock to lower the size. That read could only fail or give zeros, so the
     /// zeroing must fail instead. It leaves the file at least `min_size` bytes long.
     pub fn would_block_last_page(
         &self,
