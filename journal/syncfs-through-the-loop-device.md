@@ -82,6 +82,34 @@ That supervisor has mounted with the type `fuse`, so such a host gains only when
 
 The hidden flag `--sync-block` makes a new kernel use the block: the mount answers the first `SYNCFS` with `ENOSYS`. CI tests everything but the tripwire that way.
 
+## Measurements
+
+`testing/measure/small-writes` writes new random data with one thread, closes the file, and checks it on another mount. Each table has three runs in turn, of a development build,
+on a lab of three servers that shares two cores with the writer. "Before" is the same build with `--syncfs=false`, which is what 0.3.0 does on these kernels.
+
+| Emulated, so only ratios mean anything | 6.1 before | 6.1 after | 6.12 before | 6.12 after |
+|---|---|---|---|---|
+| Writes of 4 KiB, a second | 8, 9, 8 | 164, 110, 144 | 6, 7, 6 | 114, 106, 89 |
+| A checkpoint of 16 MiB in writes of 1 MiB, MiB/s | 4.5, 3.9, 4.1 | 3.3, 5.8, 7.5 | 3.2, 2.3, 1.9 | 2.3, 3.2, 4.5 |
+| A write and a `syncfs`, ms | 115, 118, 108 | 187, 194, 128 | 118, 224, 225 | 264, 223, 269 |
+
+Small writes are about 17 times as fast. The checkpoint's median is 1.4 times as high, but the runs overlap, and the first was slower. The emulated processor limits it.
+
+| Linux 7.3, not emulated | `SYNCFS` | The sync block |
+|---|---|---|
+| Writes of 4 KiB, a second | 5,101, 6,641, 7,941 | 3,493, 8,428, 8,529 |
+| A checkpoint of 128 MiB, MiB/s | 283, 281, 373 | 344, 350, 375 |
+| A write and a `syncfs`, ms | 4.5, 4.7, 5.2 | 5.6, 5.2, 4.7 |
+
+The two do not differ by more than their noise. The cost of the flusher's saves to a large writable mapping was not measured.
+
+## What is not traced
+
+Two tests have failed on emulated kernels, and neither run kept the mount's log. Both have passed every run on Linux 7.3.
+
+- On 6.1, four writers called `syncfs` while the mount crashed and was remounted, and once fewer than eight calls succeeded in 60 s. We do not know whether they failed, waited or were only slow.
+- On 6.12, the test that aborts the block's connection by hand failed. Its run was stopped before it had said why, so we cannot rule out that the mount went on buffering. A second run, meant to show why, passed.
+
 ## What went wrong on the way
 
 - The first version let callers in while the tripwire was being set. On emulated 6.12 an early `umount` gave `EBUSY`, and a file opened then would never have been buffered. Callers now wait.

@@ -74,8 +74,9 @@ def watch_loop_device(path: Path) -> Callable[[], bool]:
 def processes_of(lab: Lab) -> dict[str, int]:
     def is_guard(process: Path) -> bool:
         with contextlib.suppress(OSError):
-            words = (process / "cmdline").read_bytes().split(b"\0")
-            return words[0] == b"fuse-guard" and bytes(lab.path(0)) in words
+            # Reading the command line of another test's process could wait for that test's mount.
+            is_a_guard = (process / "comm").read_bytes() == b"fuse-guard\n"
+            return is_a_guard and bytes(lab.path(0)) in (process / "cmdline").read_bytes().split(b"\0")
         return False
 
     guard = wait_until(lambda: next(filter(is_guard, Path("/proc").glob("[0-9]*")), None), "the guard runs")
