@@ -35,3 +35,11 @@ Meta's new messages were not merged. Nothing below the client sends or answers t
 | The limit on chunks for each server was removed | Its replacement is in the client, so [a checkpoint would have crowded out appends](bugs/checkpoint-crowds-out-appends.md) again | The limit stays |
 
 Where both sides had fixed one bug, we kept the released fix: narrow links to etcd, and dated former holders.
+
+## Work that is in the history and not in the tree
+
+| Commit | What it has | Why it is out |
+|---|---|---|
+| `b35ea959` | The simulator of files, which runs the production client and meta. It finds six planted bugs | Only about 3,000 seeds have run, and two failures among them are untraced: dropped writes with no lost writer, and a kernel's size one record behind. Its `journal/file-simulator.md` has the details |
+| `53a21c3a` | The same, with nine more planted bugs | Short searches did not find those |
+| `6418cace` | `catena guard` | It has not been through CI |
