@@ -42,4 +42,4 @@ Where both sides had fixed one bug, we kept the released fix: narrow links to et
 |---|---|---|
 | `b35ea959` | The simulator of files, which runs the production client and meta. It finds six planted bugs | Only about 3,000 seeds have run, and two failures among them are untraced: dropped writes with no lost writer, and a kernel's size one record behind. Its `journal/file-simulator.md` has the details |
 | `53a21c3a` | The same, with nine more planted bugs | Short searches did not find those |
-| `6418cace` | `catena guard` | It has not been through CI |
+| `62a249eb` | `catena guard` | It has never been built |

@@ -105,9 +105,11 @@ The two do not differ by more than their noise. The cost of the flusher's saves 
 
 ## What is not traced
 
-Two tests have failed on emulated kernels, and neither run kept the mount's log. Both have passed every run on Linux 7.3.
+Two tests have failed on emulated kernels. Both have passed every run on Linux 7.3.
 
-- On 6.1, four writers called `syncfs` while the mount crashed and was remounted, and once fewer than eight calls succeeded in 60 s. We do not know whether they failed, waited or were only slow.
+- On 6.1, four writers called `syncfs` while the mount crashed and was remounted, and in two runs of three fewer than eight calls succeeded in 60 s. In the one log that was kept, the successor was serving, but
+  the supervisor [inflated the sizes](inflating-from-the-supervisor.md) of up to 122 open files again and again for 95 s, as if it were not. The run that passed was of a build without that mechanism.
+  So we suspect that on a slow host the successor never catches up with the inflations. That is not proven.
 - On 6.12, the test that aborts the block's connection by hand failed. Its run was stopped before it had said why, so we cannot rule out that the mount went on buffering. A second run, meant to show why, passed.
 
 ## What went wrong on the way

@@ -9,11 +9,13 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [An overwrite that outlasts its lease keeps the old times](overwrite-across-a-lost-lease-keeps-the-old-times.md) | wrong answer |
 | [`sendfile` gives a modified page's old bytes while the serving process is frozen](sendfile-takes-a-modified-page-of-a-frozen-mount.md) | wrong answer |
+| [An asynchronous read can end early behind a starved caller, or after its host's own snapshot](size-lags-behind-a-starved-caller-or-a-snapshot.md) | wrong answer |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
+| [`syncfs` stopped succeeding after a crash, on an emulated Linux 6.1](syncfs-stalled-on-an-emulated-kernel.md) | hang |
 | [An append can give `EINTR` on a host whose mount keeps crashing while it is cut off](append-is-refused-after-crashes-in-a-partition.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
