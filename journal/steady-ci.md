@@ -87,3 +87,8 @@ Those six are in `testing/open-seeds.tsv`, and **CI does not run them**.
 | 10168, 628793 | After a crash an unlock gave `EIO`, as the contract says. [The checker did not allow that](bugs/races-took-documented-errors-for-violations.md) |
 | 60109, 596849 | The harness had lost a lock in one round, so its `mkdir` for another gave `EIO`, as the contract says. The same file covers that |
 | 837987 | [A remount gave up](bugs/host-that-keeps-failing-holds-up-calls.md) while meta failed over ten times in 35 s |
+
+## The regression tests on overloaded cores
+
+After those fixes, all 1,471 regression cases ran once on a debug build, 44 at a time beside the Rust tests, at a load of about 300.
+One failed: in `test_a_write_whose_last_part_finds_the_kernels_queue_full_is_whole`, the asynchronous write gave `EINTR`. That is not traced. Nine more runs under that load, meant to show the cause, passed.
