@@ -260,7 +260,6 @@ impl Reader {
         Ok(())
     }
 
-    #[cfg(test)]
     pub fn tree(&self) -> &Tree {
         &self.tree
     }

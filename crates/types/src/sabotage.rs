@@ -248,6 +248,24 @@ bugs! {
     SnapshotChunkFreed,
     /// Meta takes no chunk for frozen, so a snapshot's chunks are overwritten in place.
     FrozenChunkPatched,
+    /// An owner tells another host its size without making that durable.
+    /// See journal/bugs/seen-size-disappears.md.
+    SeenSizeUnsynced,
+    /// A sync covers only its own host's writes.
+    /// See journal/bugs/sync-ignores-other-hosts-writes.md.
+    SyncIgnoresOtherHosts,
+    /// The parts of one write each raise the size of a shared file.
+    /// See journal/bugs/stat-shows-a-size-inside-a-write.md.
+    SizeInsideWrite,
+    /// A call is sent again after the join that has reported the loss of its lock.
+    /// See journal/bugs/truncate-lands-after-its-lock-was-lost.md.
+    WaitingCallIgnoresLostLock,
+    /// The client forgets an `flock` lock as soon as its holder asks for it again.
+    /// See journal/bugs/repeated-flock-hid-a-lost-lock.md.
+    RepeatedFlockForgotten,
+    /// Meta refuses a lock without asking whether its holder has closed the file.
+    /// See journal/bugs/lock-outlives-its-close.md.
+    LockOutlivesClose,
 }
 
 impl Bug {
@@ -343,6 +361,16 @@ impl Bug {
         Self::OverwriteTakenForAppend,
         Self::ShortChunkPadded,
         Self::RegrowthUnrecorded,
+    ];
+
+    /// Those that `catena-file-sim` must catch. Each takes out the fix of a bug in journal/bugs.
+    pub const FOR_FILE_SIMULATOR: &[Self] = &[
+        Self::SeenSizeUnsynced,
+        Self::SyncIgnoresOtherHosts,
+        Self::SizeInsideWrite,
+        Self::WaitingCallIgnoresLostLock,
+        Self::RepeatedFlockForgotten,
+        Self::LockOutlivesClose,
     ];
 
     /// Those that meta's own simulation must catch. `catena-sim` must catch all but these and those for chaos.

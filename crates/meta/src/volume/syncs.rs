@@ -191,7 +191,7 @@ impl Volume {
     }
 
     /// Whether taking a writer's mode away could drop writes that have returned.
-    pub(super) fn may_have_unsynced_writes(&self, inode: InodeId, writer: ClientId) -> bool {
+    pub fn may_have_unsynced_writes(&self, inode: InodeId, writer: ClientId) -> bool {
         self.unsynced_of(inode, writer) > Unsynced::Nothing
     }
 
