@@ -226,6 +226,7 @@ that earlier entries use. These recur everywhere:
 
 | Entry | Subject |
 |---|---|
+| [The simulator of files](file-simulator.md) | The production client and meta under simulated faults |
 | [The simulator](simulator.md) | The production protocol under simulated faults that a seed replays |
 | [The lab](lab.md) | A cluster on one machine whose processes can be killed, frozen and partitioned |
 | [Chaos](chaos.md) | Checking every promise at the system call while faults are injected |

@@ -15,6 +15,11 @@ Nine gates are shut. [`gates.rs`](../crates/types/src/gates.rs) says what each g
 
 Meta's new messages were not merged. Nothing below the client sends or answers them, and a message that a release has had can never be removed. Each will come with its feature.
 
+## What a shut gate still costs
+
+- **Servers answer the gated requests,** such as `WriteEach`, `ListEach` and a read of a settled chunk. A gate stops only the sender, so no node of this release sends one.
+- **A replica that has just restarted waits a second before it becomes a head,** in case it had made a promise. None can exist while `LeasesThroughOutages` is shut. The wait stays because the search of leases proves the rule only with it.
+
 ## What merged without a conflict, and was wrong
 
 | Place | What would have happened | Now |

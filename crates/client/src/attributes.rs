@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use catena_types::InodeId;
+use catena_types::sabotage::Bug;
 use catena_wire::meta::{
     self, AfterCommit, Kind, Operation, Owners, Ownership, Reply, SetIdRule, SetTime, Timestamp, Want,
     XattrMode,
@@ -435,7 +436,9 @@ impl Core {
         let (reply, ticket) = Guard::unlocked(state, || {
             let releases = release.into_iter().chain(self.release_early(inode, true, false)).collect();
             let operation = Operation::SetAttributes { inode: inode.id, changes };
-            inode.session.call_checking(releases, operation, || check(&inode.state.lock()))
+            inode.session.call_checking(releases, operation, || {
+                if Bug::WaitingCallIgnoresLostLock.is_on() { Ok(()) } else { check(&inode.state.lock()) }
+            })
         })?;
         let Reply::InodeInfo(info) = reply else { return Err(Error::unexpected_reply()) };
         // The reply can overtake that to the commit with which another thread has given the file up.

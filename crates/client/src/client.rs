@@ -225,13 +225,18 @@ impl Client {
     pub fn prepare_without_cluster(config: Config) -> Result<Prepared> {
         let credentials =
             Credentials::load(&config.credentials).map_err(|error| Error::io(error.to_string()))?;
+        Ok(Self::prepare_as(credentials, config))
+    }
+
+    /// As [`Self::prepare_without_cluster`], with credentials that are in no file.
+    pub fn prepare_as(credentials: Credentials, config: Config) -> Prepared {
         let endpoint = Endpoint::new(credentials)
             .with_source_ip(config.source_ip)
             .with_encrypt_bulk(config.encrypt_bulk)
             .with_congestion_control(config.congestion_control.clone());
         let sessions = Arc::<SessionTable>::default();
         let io = ChunkIo::new(ChunkClient::new(&endpoint, &config.managers), sessions.clone());
-        Ok(Prepared { config, endpoint, sessions, io })
+        Prepared { config, endpoint, sessions, io }
     }
 
     /// The capacity and free space of the volume that holds `inode`.
@@ -289,6 +294,12 @@ impl Client {
     /// Changes for as long as [`Self::shutdown`] or [`Self::hand_files_back`] is getting answers from the cluster.
     pub fn flush_progress(&self) -> (usize, usize) {
         (self.core.flushed_files.load(SeqCst), self.core.writes.write_behind_bytes())
+    }
+
+    /// For a simulator: stops as if the process had been killed.
+    pub fn crash(&self) {
+        self.core.recovery.close();
+        self.core.sessions.stop();
     }
 
     /// Makes every write durable and gives up every lease and lock. Fails if a write was dropped, now or earlier, and

@@ -6,6 +6,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use catena_types::sabotage::Bug;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Operation, Reply, Serial, VolumeId, Want};
 use rustix::io::Errno;
@@ -164,7 +165,8 @@ impl Client {
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
         self.core.update_loss_at_meta(inode, state);
         // Meta knows of this client's dropped writes too, and they must be reported only once.
-        let dropped = if covers_others || state.errors.has_unreported() {
+        let dropped = if covers_others && !Bug::SyncIgnoresOtherHosts.is_on() || state.errors.has_unreported()
+        {
             sync_at_meta(&file, state)
         } else {
             Ok(None)

@@ -77,6 +77,7 @@ impl Inode {
     }
 
     pub fn wait_while(&self, state: &mut Guard<'_>, blocked: impl Fn(&State) -> bool) -> Result<()> {
+        state.check_invariants();
         while blocked(state) {
             self.session.check_alive()?;
             interrupt::wait(&self.changed, state)?;
@@ -128,7 +129,7 @@ pub(crate) struct State {
     pub data: FileData,
     /// For a directory: when its mode ends by itself, and names that it is known to lack until then.
     expires: Moment,
-    absent: HashSet<Name>,
+    pub absent: HashSet<Name>,
     pub prefetcher: Prefetcher,
     /// Present exactly while the mode is `Owned`.
     pub owner: Option<Box<Owner>>,
@@ -387,6 +388,7 @@ impl State {
         if let Some((mode, layout)) = &info.grant {
             self.apply_grant(*mode, layout, info, sent);
         }
+        self.check_invariants();
     }
 
     /// Meta's attributes, with this client's size and times where its lease makes those more recent.

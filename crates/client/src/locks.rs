@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use catena_os::collections::HashSet;
 use catena_os::thread;
+use catena_types::sabotage::Bug;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, LockKind, MappingReport, Operation, Reply, Serial};
 
@@ -133,7 +134,7 @@ impl Client {
                 Err(error) => return Err(error.for_open_file()),
                 Ok(_) if lock.kind == LockKind::Unlock => return Ok(()),
                 Ok(_) => {
-                    *was_granted = true;
+                    *was_granted = !Bug::InterruptedLockKept.is_on();
                     // If the session expired before this reply was read, the rejoin did not claim the lock, and another
                     // host may have it by now. The floor shows whether there was a rejoin, and then we ask again.
                     interrupt::shielded(|| inode.session.wait_until_valid())?;
@@ -187,7 +188,7 @@ impl Client {
 impl Core {
     /// A program that takes a further lock relies on those that it has, as SQLite does before it makes its journal valid.
     fn check_may_lock(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
-        if lock.kind == LockKind::Unlock {
+        if lock.kind == LockKind::Unlock || Bug::LockedAfterLostLock.is_on() {
             return Ok(());
         }
         let state = file.inode.state.lock();

@@ -19,6 +19,7 @@ use std::sync::{Arc, OnceLock};
 
 use catena_os::collections::{HashMap, HashSet};
 use catena_os::{Mutex, thread};
+use catena_types::sabotage::Bug;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::VolumeId;
 
@@ -354,7 +355,7 @@ impl Core {
             let own = Guard::unlocked(state, || change.as_ref()?.handles(inode));
             own.into_iter().flatten().any(|handle| state.locks.is_used_by(handle))
         };
-        if has_lock {
+        if has_lock || Bug::NeighboursLockAdmits.is_on() && state.locks.holds_any() {
             change.inspect(|change| change.is_under_new_lock.set(true));
             return Ok(());
         }

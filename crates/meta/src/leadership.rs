@@ -20,11 +20,11 @@ use tokio::sync::watch;
 
 use crate::drive_witnesses::{Absences, Hearing, Roster, watch_fleet};
 use crate::lineage::LineageGuard;
-use crate::log::{Page, Reader, SLACK_BYTES, read_page};
+use crate::log::{Page, Reader, read_page};
 use crate::metrics::{CallRate, Metrics};
 use crate::relay::Relay;
 use crate::term::Term;
-use crate::volume::Settings;
+use crate::volume::{Settings, Volume};
 use crate::witnesses::{PositionSigner, Witnesses};
 use crate::{OnDrop, collector};
 
@@ -87,9 +87,19 @@ impl Leadership {
         }
     }
 
-    pub fn measure(&self, encoder: &mut Encoder) {
+    /// Runs `work` on the volume, if this server leads.
+    pub fn with_volume<T>(&self, work: impl FnOnce(&mut Volume) -> T) -> Option<T> {
         let term = self.term.borrow().clone();
-        let led = term.map(|term| term.with_volume(|volume| (volume.usage(), volume.load())));
+        term.map(|term| term.with_volume(work))
+    }
+
+    /// For a simulator: looks at the volume unless that would wait.
+    pub fn peek_at_volume<T>(&self, look: impl FnOnce(&Volume) -> T) -> Option<T> {
+        self.term.borrow().as_ref()?.peek_at_volume(look)
+    }
+
+    pub fn measure(&self, encoder: &mut Encoder) {
+        let led = self.with_volume(|volume| (volume.usage(), volume.load()));
         self.metrics.measure(self.settings.volume, led, encoder);
     }
 
@@ -132,7 +142,7 @@ impl Leadership {
         }
         let Ok(()) = witnesses.history.save(&leader).await else { return Ok(()) };
         let roster = Roster::load(&self.role).await?;
-        let (tree, log) = reader.into_writer(SLACK_BYTES);
+        let (tree, log) = reader.into_writer(self.settings.log_slack_bytes);
         let volume = self.settings.volume.0;
         tracing::info!(volume, term = leader.term(), inodes = tree.inodes.len(), "leading");
         let term = Term::new(

@@ -54,7 +54,9 @@ pub use crate::volume::Settings;
 /// A volume's state machine and log, without any I/O, for the simulator and the fuzzer.
 pub mod decisions {
     pub use crate::log::Reader;
-    pub use crate::tree::Change;
+    pub use crate::restore::begin_anew;
+    pub use crate::restore::damage::{BackupTime, Damage, open_doubt};
+    pub use crate::tree::{Change, SessionState, Tree};
     pub use crate::volume::{GarbageCursor, Job, JobError, Output, Ticket, Time, Volume, Work};
 }
 

@@ -277,6 +277,10 @@ impl Reader {
         self.tree
     }
 
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
     /// For a new leader. The log is compacted once it is `slack_bytes` larger than one and a half times the
     /// tree.
     pub fn into_writer(self, slack_bytes: u64) -> (Tree, Writer) {

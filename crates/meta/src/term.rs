@@ -246,6 +246,10 @@ impl Term {
         self.with_state(|state| action(&mut state.volume))
     }
 
+    pub fn peek_at_volume<T>(&self, look: impl FnOnce(&Volume) -> T) -> Option<T> {
+        self.state.try_lock().map(|state| look(&state.volume))
+    }
+
     async fn ask(self: &Arc<Self>, input: Input) -> Response {
         let (sender, answer) = oneshot::channel();
         let is_being_served = {

@@ -25,6 +25,11 @@ pub trait SimulatedRole: Sync {
     fn read(&self, start: Vec<u8>, end: Option<Vec<u8>>) -> Answer<Vec<Entry>>;
 }
 
+/// A value as it was put, without the checksum that a commit has added.
+pub fn without_checksum<'a>(key: &[u8], stored: &'a [u8]) -> &'a [u8] {
+    &stored[crate::checksum::verify(key, stored).expect("a simulated store damages nothing")..]
+}
+
 pub(crate) type Role = &'static dyn SimulatedRole;
 
 pub(crate) async fn campaign(role: Role, min_term: u64) -> Leader {

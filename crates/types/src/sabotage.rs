@@ -248,6 +248,51 @@ bugs! {
     SnapshotChunkFreed,
     /// Meta takes no chunk for frozen, so a snapshot's chunks are overwritten in place.
     FrozenChunkPatched,
+    /// An owner tells another host its size without making that durable.
+    /// See journal/bugs/seen-size-disappears.md.
+    SeenSizeUnsynced,
+    /// A sync covers only its own host's writes.
+    /// See journal/bugs/sync-ignores-other-hosts-writes.md.
+    SyncIgnoresOtherHosts,
+    /// Meta forgets a loss at its first report.
+    /// See journal/bugs/one-sync-hid-a-loss-from-the-others.md.
+    LossReportedOnce,
+    /// A shared write that has failed returns while it may still land.
+    /// See journal/bugs/killed-writers-change-lands-late.md.
+    FailedWriteUnfenced,
+    /// The parts of one write each raise the size of a shared file.
+    /// See journal/bugs/stat-shows-a-size-inside-a-write.md.
+    SizeInsideWrite,
+    /// A call is sent again after the join that has reported the loss of its lock.
+    /// See journal/bugs/truncate-lands-after-its-lock-was-lost.md.
+    WaitingCallIgnoresLostLock,
+    /// The client forgets an `flock` lock as soon as its holder asks for it again.
+    /// See journal/bugs/repeated-flock-hid-a-lost-lock.md.
+    RepeatedFlockForgotten,
+    /// Meta refuses a lock without asking whether its holder has closed the file.
+    /// See journal/bugs/lock-outlives-its-close.md.
+    LockOutlivesClose,
+    /// A new leader lets an owner buffer before the other hosts have said what they have open.
+    /// See journal/bugs/owner-buffers-before-a-writer-has-rejoined.md.
+    OwnerBuffersBeforeRejoin,
+    /// Any program's lock admits a change by one that has lost its own.
+    /// See journal/bugs/neighbours-lock-admits-a-late-truncate.md.
+    NeighboursLockAdmits,
+    /// A descriptor that has lost a lock is granted another.
+    /// See journal/bugs/descriptor-that-lost-a-lock-takes-more.md.
+    LockedAfterLostLock,
+    /// A `stat` does not wait while a failed write past the end may still be published.
+    /// See journal/bugs/failed-extension-appears-after-a-stat.md.
+    FailedExtensionUnawaited,
+    /// A lost owner's overwrite changes the file, but not its times.
+    /// See journal/bugs/dead-hosts-overwrite-keeps-the-old-times.md.
+    DroppedOverwriteLeavesTimes,
+    /// Meta closes a doubt while it is creating a chunk.
+    /// See journal/bugs/new-chunk-escapes-a-doubt.md.
+    NewChunkEscapesDoubt,
+    /// A lock that was granted stays although its call fails.
+    /// See journal/bugs/interrupted-lock-is-kept.md.
+    InterruptedLockKept,
 }
 
 impl Bug {
@@ -343,6 +388,25 @@ impl Bug {
         Self::OverwriteTakenForAppend,
         Self::ShortChunkPadded,
         Self::RegrowthUnrecorded,
+    ];
+
+    /// Those that `catena-file-sim` must catch. Each takes out the fix of a bug in journal/bugs.
+    pub const FOR_FILE_SIMULATOR: &[Self] = &[
+        Self::SeenSizeUnsynced,
+        Self::SyncIgnoresOtherHosts,
+        Self::LossReportedOnce,
+        Self::FailedWriteUnfenced,
+        Self::SizeInsideWrite,
+        Self::WaitingCallIgnoresLostLock,
+        Self::RepeatedFlockForgotten,
+        Self::LockOutlivesClose,
+        Self::OwnerBuffersBeforeRejoin,
+        Self::NeighboursLockAdmits,
+        Self::LockedAfterLostLock,
+        Self::FailedExtensionUnawaited,
+        Self::DroppedOverwriteLeavesTimes,
+        Self::NewChunkEscapesDoubt,
+        Self::InterruptedLockKept,
     ];
 
     /// Those that meta's own simulation must catch. `catena-sim` must catch all but these and those for chaos.

@@ -121,7 +121,7 @@ mod planted {
             .filter(|bug| !Bug::FOR_MODEL_TESTS.contains(bug))
             .filter(|bug| !Bug::FOR_EXTENSION_SEARCH.contains(bug))
             .filter(|bug| !Bug::FOR_LEASE_SEARCH.contains(bug) || Bug::FOR_PROMISES.contains(bug))
-            .filter(|bug| !Bug::FOR_DOUBTS.contains(bug))
+            .filter(|bug| !Bug::FOR_DOUBTS.contains(bug) && !Bug::FOR_FILE_SIMULATOR.contains(bug))
             .filter(|bug| !Bug::FOR_META_SIMULATION.contains(bug) && !Bug::FOR_CHAOS.contains(bug))
             .filter(|bug| !Bug::FOR_WITNESS_SIMULATION.contains(bug))
         {

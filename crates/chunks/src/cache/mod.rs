@@ -426,6 +426,7 @@ impl Drop for Fill<'_> {
                     Some(block.into());
             } else {
                 state.entries.remove(&key);
+                state.unread.remove(&key);
             }
         }
         self.shared.loaded.notify_all();

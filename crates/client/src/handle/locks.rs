@@ -13,6 +13,7 @@ use std::time::Duration;
 use catena_os::collections::HashMap;
 use catena_os::thread::ThreadId;
 use catena_types::Moment;
+use catena_types::sabotage::Bug;
 use catena_wire::meta::{self, LockKind};
 
 use super::Handle;
@@ -279,7 +280,9 @@ impl HeldLocks {
     pub fn before_asking(&mut self, handle: Handle, lock: &Lock) {
         let holding = self.holding(lock);
         holding.handles.entry(handle).or_default();
-        if lock.kind == LockKind::Unlock {
+        if lock.kind == LockKind::Unlock
+            || lock.family == LockFamily::Flock && Bug::RepeatedFlockForgotten.is_on()
+        {
             holding.subtract(lock);
         }
     }

@@ -76,6 +76,12 @@ impl NameFilters {
             .is_some_and(|name_filter| self.bits(name).any(|(word, bit)| name_filter.filter[word] & bit == 0))
     }
 
+    /// The newest entry that the directory's filter holds, if the filter is complete under this `lease_generation`.
+    pub fn newest_cookie(&self, directory: &Arc<Inode>, lease_generation: u64) -> Option<u64> {
+        let name_filter = &self.directories[self.position(directory)?];
+        (name_filter.lease_generation == Some(lease_generation)).then_some(name_filter.newest)
+    }
+
     fn position(&self, directory: &Arc<Inode>) -> Option<usize> {
         self.directories.iter().rposition(|name_filter| Arc::ptr_eq(&name_filter.directory, directory))
     }

@@ -177,6 +177,10 @@ impl Session {
         Ok(())
     }
 
+    pub fn client(&self) -> ClientId {
+        self.identity.lock().client
+    }
+
     pub fn floor(&self) -> Serial {
         Serial(self.floor.load(Ordering::Acquire))
     }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use catena_types::sabotage::Bug;
 use catena_types::{Epoch, Moment, Refusal};
 use catena_wire::meta::{
     self, AfterCommit, Commit, LeaseMode, Operation, Reply, SetTime, Timestamp, Unsynced, Want,
@@ -263,7 +264,10 @@ impl Core {
     pub fn status_for_others(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<Option<(u64, Timestamp)>> {
         let state = &mut inode.state.lock();
         if state.is_mode_ending()
-            || state.owner.as_ref().is_some_and(|owner| owner.has_grown || owner.is_committing)
+            || state
+                .owner
+                .as_ref()
+                .is_some_and(|owner| owner.has_grown && !Bug::SeenSizeUnsynced.is_on() || owner.is_committing)
         {
             return self.sync(inode, state).map(|()| None);
         }

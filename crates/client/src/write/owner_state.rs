@@ -34,7 +34,7 @@ pub(crate) struct Owner {
     /// When writing began, since the last commit.
     pub unsynced_since: Option<Moment>,
     /// What meta knows may be buffered. Nothing more is, so that meta can tell what is dropped if this host is lost.
-    pub(super) may_buffer: Unsynced,
+    pub may_buffer: Unsynced,
     /// Since when meta may think that something is buffered.
     pub may_buffer_since: Option<Moment>,
     /// The size or the allocated size has grown since the last commit.

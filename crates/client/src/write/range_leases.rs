@@ -62,6 +62,10 @@ impl RangeLeases {
         }
     }
 
+    pub fn indexes(&self) -> impl Iterator<Item = u64> {
+        self.chunks.keys().copied()
+    }
+
     /// Whether losing the mode now would drop writes, or leave it unknown whether they were published.
     pub fn has_writes_at_risk(&self) -> bool {
         let is_all_published = self.placed.is_empty() && self.outbox.is_drained();

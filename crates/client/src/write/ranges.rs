@@ -18,6 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use catena_types::sabotage::Bug;
 use catena_types::{Epoch, Moment};
 use catena_wire::meta::{self, LeaseMode, Operation, Reply, Want};
 
@@ -96,7 +97,7 @@ impl Core {
         let buffers = !range.is_empty() && is_leased(offset / CHUNK);
         let end =
             indexes(&range).find(|&index| is_leased(index) != buffers).map_or(range.end, |it| it * CHUNK);
-        if end < range.end && end > state.attributes.size {
+        if end < range.end && end > state.attributes.size && !Bug::SizeInsideWrite.is_on() {
             // The file's size would end between the parts for a while.
             write.lease_requests(state, offset).left = 0;
             return self.publish_ranges(&write.file.inode, state, indexes(&range)).map(|()| None);

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use catena_os::thread;
+use catena_types::sabotage::Bug;
 use catena_types::{Buffer, Epoch, FilePart, Moment, Patch, Payload, Refusal};
 use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Release, Reply};
 
@@ -196,7 +197,10 @@ fn fencing_failure<T>(
     write: impl FnOnce(&mut Guard<'_>, Epoch) -> Result<T>,
 ) -> Result<T> {
     let outcome = pinning_mode(inode, state, write);
-    if state.shared.in_doubt && outcome.as_ref().is_err_and(|error| !error.is(meta::Error::Recalled)) {
+    if state.shared.in_doubt
+        && !Bug::FailedWriteUnfenced.is_on()
+        && outcome.as_ref().is_err_and(|error| !error.is(meta::Error::Recalled))
+    {
         // Meta answers for the other hosts. This one begins no call under a mode that it is giving up.
         let is_in_use =
             |state: &State| state.is_shared() && state.shared.in_doubt && !state.is_giving_up_mode;

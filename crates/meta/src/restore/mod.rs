@@ -197,7 +197,7 @@ async fn await_meta_exit(lineage_guard: &LineageGuard<'_>) -> Result<()> {
 }
 
 /// Drops all that belonged to sessions, and marks every file whose chunks may have changed.
-pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
+pub fn begin_anew(tree: &mut Tree, era: Era) {
     // A proposed chunk that never landed is then reported as missing, which is safer than showing the file as
     // empty.
     let accepted = Vec::from_iter(tree.proposals.keys().filter_map(|&inode| tree.acceptance(inode)));

@@ -178,7 +178,9 @@ impl Volume {
         let runs = tree.layouts_using(inode).flat_map(|layout| layout.runs());
         let published = runs.flat_map(|run| run.chains().map(|chain| (chain, run.generation, u64::MAX)));
         let open = tree.write_epochs.get(&inode).filter(|_| {
-            tree.is_being_written(inode) || tree.proposals.contains_key(&inode) || self.jobs.is_busy(inode)
+            tree.is_being_written(inode)
+                || tree.proposals.contains_key(&inode)
+                || self.jobs.is_busy(inode) && !Bug::NewChunkEscapesDoubt.is_on()
         });
         let unpublished = open
             .into_iter()

@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use catena_types::sabotage::Bug;
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Error, Lock, LockKind, MOUNT_BIT, Notice, Reply, Serial};
 
@@ -148,6 +149,7 @@ impl Volume {
     fn await_confirmation(&mut self, waiter: &Waiter, inode: InodeId, holder: ClientId) -> Attempt {
         let can_answer = holder.0 & MOUNT_BIT != 0
             && !self.tree.is_expired(holder)
+            && !Bug::LockOutlivesClose.is_on()
             && self.sessions.get(&holder).is_some();
         let has_answered = self.leases.confirmed_locks.is_some_and(|(client, locked, query)| {
             (client, locked) == (holder, inode) && query > waiter.arrived

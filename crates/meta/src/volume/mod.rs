@@ -46,6 +46,7 @@ mod garbage;
 mod grants;
 mod holders;
 mod inspections;
+mod invariants;
 mod jobs;
 mod journal;
 mod leases;
@@ -121,6 +122,8 @@ pub struct Settings {
     pub store_bytes: u64,
     /// The size of one step in taking or deleting a snapshot, in directory entries. Other calls run between steps.
     pub snapshot_step_entries: usize,
+    /// The log is compacted once it is this much larger than one and a half times the tree.
+    pub log_slack_bytes: u64,
 }
 
 impl Default for Settings {
@@ -130,6 +133,7 @@ impl Default for Settings {
             max_inodes: 15_000_000,
             store_bytes: catena_store::ETCD_QUOTA_BYTES,
             snapshot_step_entries: 100_000,
+            log_slack_bytes: crate::log::SLACK_BYTES,
         }
     }
 }
@@ -503,6 +507,9 @@ impl Volume {
         }
         self.jobs.forget_failure();
         (self.leases.report, self.leases.confirmed_locks) = (None, None);
+        if catena_os::simulation::scheduler().is_some() && catena_types::checks_invariants() {
+            self.check_invariants();
+        }
     }
 
     fn change(&mut self, change: Change) {

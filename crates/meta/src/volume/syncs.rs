@@ -14,6 +14,7 @@
 //! With [`Feature::StoredSyncStates`] all this is in the tree. Without, it is only in the leader's memory: a new leader
 //! knows of no dropped writes, and counts every owner as having unsynced writes.
 
+use catena_types::sabotage::Bug;
 use catena_types::{ClientId, Epoch, Feature, InodeId};
 use catena_wire::meta::{Claim, Error, LeaseMode, Serial, Unsynced};
 
@@ -26,7 +27,8 @@ use crate::tree::{Change, SyncState};
 impl SyncState {
     /// The loss that a descriptor's sync must report, if the descriptor knows of those up to `known_loss`.
     pub(super) fn loss_to_report(&self, known_loss: Serial) -> Option<Serial> {
-        self.dropped.or((self.reported > known_loss).then_some(self.reported))
+        self.dropped
+            .or((self.reported > known_loss && !Bug::LossReportedOnce.is_on()).then_some(self.reported))
     }
 }
 
@@ -141,7 +143,8 @@ impl Volume {
 
     /// A new leader learns who has a file open for writing only as each host rejoins.
     pub(super) fn may_have_other_writer(&self, inode: InodeId, client: ClientId) -> bool {
-        self.has_other_writer(inode, client) || self.may_be_unreclaimed(inode, Right::Writer)
+        self.has_other_writer(inode, client)
+            || self.may_be_unreclaimed(inode, Right::Writer) && !Bug::OwnerBuffersBeforeRejoin.is_on()
     }
 
     /// Returns whether the owner may buffer.
@@ -191,7 +194,7 @@ impl Volume {
     }
 
     /// Whether taking a writer's mode away could drop writes that have returned.
-    pub(super) fn may_have_unsynced_writes(&self, inode: InodeId, writer: ClientId) -> bool {
+    pub fn may_have_unsynced_writes(&self, inode: InodeId, writer: ClientId) -> bool {
         self.unsynced_of(inode, writer) > Unsynced::Nothing
     }
 
@@ -215,7 +218,9 @@ impl Volume {
             let serial = self.next_serial();
             self.edit_sync_state(inode, |state| state.dropped = Some(serial));
             // An overwrite may have reached its chain, although no commit has brought its time.
-            self.grow(inode, 0);
+            if !Bug::DroppedOverwriteLeavesTimes.is_on() {
+                self.grow(inode, 0);
+            }
         }
     }
 

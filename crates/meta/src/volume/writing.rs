@@ -16,6 +16,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use catena_types::sabotage::Bug;
 use catena_types::{
     CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, MAX_FILE_BYTES, Moment, Place, Run,
 };
@@ -101,7 +102,11 @@ impl Volume {
         let mut holders = BTreeSet::new();
         let is_undecided = self.tree.taint(inode) == Taint::Suspect
             && self.tree.reservations_in(inode, 0..u64::MAX).any(|(_, holder)| !holders.insert(holder));
-        if is_undecided { self.await_reservations(inode, 0..u64::MAX) } else { Ok(()) }
+        if is_undecided && !Bug::FailedExtensionUnawaited.is_on() {
+            self.await_reservations(inode, 0..u64::MAX)
+        } else {
+            Ok(())
+        }
     }
 
     /// Begins a write epoch of ownership in a file that has no write epoch.
