@@ -1,6 +1,6 @@
 # A mount that is killed while it raises a size hangs its callers
 
-**Status:** partly fixed. **Kind:** hang. **Area:** hangs and stalls.
+**Status:** fixed. **Kind:** hang. **Area:** hangs and stalls.
 
 **How it showed.** A page fault was waiting for the drives when another host extended the file. All the mount's processes were then killed. The fault and a later `stat` hung, instead of failing.
 So did a new `catena mount` there, which begins with a `stat`. The previous release passes this test, since it does not [follow sizes](../followed-sizes.md).
@@ -18,8 +18,13 @@ probably because the fault had sent another read, which nobody received. The ker
 
 **Cost.** One more process for each mount. It looks at two files five times a second, and looks through all processes when the one that it watches has ended.
 
-**What remains.** Killing a whole container or systemd service kills the guard too. The calls then wait until the next `catena mount` that can see the dead process, or until `umount -f`, which ends them even if it reports
-that the mount is busy. Before Linux 6.16, `/proc` does not name a descriptor's connection, and only `umount -f` helps.
+Killing a whole container or systemd service kills the guard too. So `catena guard DIR` does the same from outside, and `catena-mount@` starts it as a service of its own.
+`ExecStopPost` would not do: systemd runs it only after its timeouts for the stuck process have passed.
+
+Before Linux 6.16, `/proc` does not name a descriptor's connection. The guard then goes by the file of request slots, which the same processes have open. From outside, that file is found through the mount's loop device.
+
+**What is left to the kernel.** Some live process must abort the connection, because `fuse_dev_release` does so only for the last reference to the device, and the stuck thread has one.
+If the guard is killed too, and there is no outside guard or the mount has no loop device before Linux 6.16, run `umount -f`. It ends the calls even if it reports that the mount is busy.
 
 **Test.** `test_calls_end_when_a_whole_mount_is_killed_while_it_raises_a_size` and the test after it in `testing/regressions/test_mount_hangs.py`.
-`test_calls_end_when_a_mount_is_killed_with_its_guard` there is expected to fail.
+`test_calls_end_when_a_mount_is_killed_with_its_guard` there uses `catena guard`.

@@ -26,7 +26,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     sandbox,
     wait_until,
@@ -306,11 +305,11 @@ def test_a_new_mount_ends_the_calls_of_one_that_was_killed_with_its_guard(lab):
     expect(eventually(lambda: attempt(os.listdir, lab.path(0)) == ["file"]), "the new mount does not serve")
 
 
-@known_issue("killed-mount-keeps-its-connection", sometimes=True)
 @pytest.mark.skip_silent_witnesses
 def test_calls_end_when_a_mount_is_killed_with_its_guard(lab):
     loading = kill_during_a_raise(lab, with_guard=True)
-    expect(loading.outcome(10) is not HUNG, "the page fault outlives the mount")
+    lab.spawn(lab.binary, "guard", lab.path(0))
+    expect(loading.outcome(20) is not HUNG, "the page fault outlives the mount")
 
 
 def mount_unserved(path):

@@ -63,6 +63,11 @@ enum Command {
     Mount(catena_mount::Config),
     /// Move a running mount to this release, or to new settings, without disturbing the programs that use it
     Remount(remount::Options),
+    /// Keep calls from hanging if all the processes of a mount are killed, as with its service or container
+    Guard {
+        /// The directory whose mounts to guard, one after another
+        mount_point: PathBuf,
+    },
     /// Take, list, delete and restore read-only snapshots of a directory on a mount
     #[command(subcommand)]
     Snapshot(snapshot::Command),
@@ -227,6 +232,7 @@ fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
     let outcome = match command {
         Command::Mount(config) => catena_mount::run(config, &settings.text, notify::ready),
         Command::Remount(options) => remount::run(options),
+        Command::Guard { mount_point } => catena_mount::guard_mounts_on(&mount_point),
         Command::Snapshot(command) => return snapshot::run(&command),
         Command::Status(options) => return status::run(&options),
         Command::Top(options) => top::run(&options),

@@ -40,6 +40,7 @@ use std::path::PathBuf;
 use crate::fuse::SyncPath;
 pub use crate::fuse::{FILE_SYSTEM_TYPES, SharedMappings, check_device, wanted_pages};
 pub use crate::privileges::check_privileges;
+pub use crate::supervisor::guard::guard_mounts_on;
 use crate::supervisor::guard::{self, GUARD_VARIABLE};
 use crate::supervisor::protocol::{Channel, ROLE_VARIABLE, Report, SETTINGS_VARIABLE};
 use crate::supervisor::succession::STAGE_VARIABLE;

@@ -44,6 +44,14 @@ impl DeviceNumber {
         self.0 != 0
     }
 
+    /// The loop device of a mount of the type `fuseblk`.
+    pub fn block_device(self) -> PathBuf {
+        let Self(major, minor) = self;
+        // The minor number is not the loop device's own if the host allows partitions on those.
+        let known = std::fs::read_link(format!("/sys/dev/block/{major}:{minor}")).unwrap_or_default();
+        Path::new("/dev").join(known.file_name().unwrap_or(format!("loop{minor}").as_ref()))
+    }
+
     /// As `/proc/locks` and `/proc/PID/maps` print it.
     pub(super) fn as_in_proc(self) -> String {
         format!("{:02x}:{:02x}", self.0, self.1)

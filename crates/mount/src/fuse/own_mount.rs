@@ -67,7 +67,7 @@ impl OwnMount {
         let is_block = self.number.is_of_block_mount();
         let context = fsopen(if is_block { "fuseblk" } else { "fuse" }, FsOpenFlags::FSOPEN_CLOEXEC)?;
         if is_block {
-            fsconfig_set_string(&context, "source", self.block_device())?;
+            fsconfig_set_string(&context, "source", self.number.block_device())?;
             fsconfig_create(&context)?;
         } else {
             let process = pidfd_open(getpid(), PidfdFlags::empty())?;
@@ -77,13 +77,6 @@ impl OwnMount {
         }
         let root = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_NOATIME)?;
         self.contains(&root).then_some(root).ok_or(Errno::XDEV)
-    }
-
-    fn block_device(&self) -> PathBuf {
-        let DeviceNumber(major, minor) = self.number;
-        // The minor number is not the loop device's own if the host allows partitions on those.
-        let known = std::fs::read_link(format!("/sys/dev/block/{major}:{minor}")).unwrap_or_default();
-        Path::new("/dev").join(known.file_name().unwrap_or(format!("loop{minor}").as_ref()))
     }
 
     fn contains(&self, file: &OwnedFd) -> bool {

@@ -3,12 +3,14 @@
 //! The kernel fails a mount's calls once `/dev/fuse` has been closed. But a thread that raises a size or drops pages waits
 //! in the kernel for a locked page, keeps the device open meanwhile, and cannot be killed. If the page waits for a request,
 //! that never ends. So the *guard*, a process outside the mount's session that does not have the device, aborts the
-//! connection. So does the next `catena mount` on that directory, in case the guard was killed too.
+//! connection. So does the next `catena mount` on that directory. Killing a whole service or container kills its guard too,
+//! so `catena guard` does the same from outside.
 //!
 //! Invariant: a connection is aborted only if `/proc` shows that a dead process has it open, and that no live one does.
 //! Linux names a descriptor's connection there since 6.16. It does so by a number that passes to a later mount, while old
 //! descriptors still show it. So only the mounting user's processes count, and a connection is known by its open directory.
-//! On older kernels the guard goes by the file of request slots, which the same processes have open.
+//! On older kernels the guard goes by the file of request slots, which the same processes have open. From outside, that
+//! file is known by the loop device that they also have.
 //!
 //! The connection of a [sync block](crate::fuse::sync_block) needs no abort of its own: it ends when those threads exit.
 
@@ -22,7 +24,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, openat, statat};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
@@ -73,6 +75,13 @@ impl Connection {
         };
         let in_usual_place = |_| openat(CWD, format!("{CONNECTIONS}/{number}"), flags, Mode::empty());
         Some(Self { number, directory: in_own_mount().or_else(in_usual_place).ok()?, slots: None })
+    }
+
+    /// As [`Self::open`], for a mount that another process has made. Also `None` if its processes cannot be told.
+    pub fn of_mount_on(path: &Path) -> Option<Self> {
+        let number = DeviceNumber::of_mount_on(path)?;
+        let slots = if is_linux_at_least(NAMES_CONNECTIONS) { None } else { Some(find_slots(number)?) };
+        Some(Self { slots, ..Self::open(number)? })
     }
 
     /// The guard is no child of this process, and lasts for as long as the mount.
@@ -146,11 +155,10 @@ impl Connection {
 
     /// A look at any other kind of file could block.
     fn is_in(&self, link: &Path) -> bool {
-        let target = fs::read_link(link).unwrap_or_default();
         if let Some(inode) = self.slots {
-            return target == Path::new(&format!("/memfd:{} (deleted)", slots::FILE_NAME))
-                && fs::metadata(link).is_ok_and(|file| file.ino() == inode);
+            return inode_of_slots(link) == Some(inode);
         }
+        let target = fs::read_link(link).unwrap_or_default();
         let fdinfo = link.file_name().map(|number| link.with_file_name("../fdinfo").join(number));
         let text =
             fdinfo.filter(|_| target == Path::new("/dev/fuse")).and_then(|it| fs::read_to_string(it).ok());
@@ -171,6 +179,21 @@ pub fn run(number: &str) -> Result<()> {
         directory: io::stdin().as_fd().try_clone_to_owned()?,
         slots: slots.map(|inode| inode.parse()).transpose()?,
     };
+    watch(&connection)
+}
+
+/// Ends the calls that would hang after all the processes of a mount on `path` have been killed. This guards one such mount
+/// after another, and returns only if it fails.
+pub fn guard_mounts_on(path: &Path) -> Result<()> {
+    ensure!(rustix::process::geteuid().is_root(), "only root can guard a mount");
+    loop {
+        Connection::of_mount_on(path).iter().try_for_each(watch)?;
+        std::thread::sleep(PATIENCE);
+    }
+}
+
+/// Returns once the connection has ended.
+fn watch(connection: &Connection) -> Result<()> {
     let mut unseen_for = Duration::ZERO;
     loop {
         match connection.holder()? {
@@ -189,6 +212,26 @@ pub fn run(number: &str) -> Result<()> {
             _ => return Ok(()),
         }
     }
+}
+
+/// The inode number of the request slots of the process, live or dead, that has the mount's loop device open.
+fn find_slots(mount: DeviceNumber) -> Option<u64> {
+    let device = mount.is_of_block_mount().then(|| mount.block_device())?;
+    let in_thread = |thread: PathBuf| {
+        let links = Vec::from_iter(entries(&thread.join("fd")));
+        let has_device = links.iter().any(|link| fs::read_link(link).is_ok_and(|it| it == device));
+        links.iter().filter(|_| has_device).find_map(|link| inode_of_slots(link))
+    };
+    entries(Path::new("/proc")).find_map(|process| match entries(&process.join("fd")).next() {
+        Some(_) => in_thread(process),
+        None => entries(&process.join("task")).find_map(in_thread),
+    })
+}
+
+/// `None` for a descriptor of any other file.
+fn inode_of_slots(link: &Path) -> Option<u64> {
+    let is_slots = fs::read_link(link).ok()? == Path::new(&format!("/memfd:{} (deleted)", slots::FILE_NAME));
+    is_slots.then(|| fs::metadata(link).ok()).flatten().map(|file| file.ino())
 }
 
 fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {

@@ -65,7 +65,7 @@ pub fn run(
     settings: &str,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    if let Some(dead) = DeviceNumber::of_mount_on(path).and_then(Connection::open)
+    if let Some(dead) = Connection::of_mount_on(path)
         && dead.abort_if_abandoned()?
     {
         tracing::info!("ended the calls that waited for the dead mount on {}", path.display());
