@@ -257,10 +257,15 @@ impl StandIn {
 }
 
 fn stand_in(mut reader: Reader, block: &Weak<SyncBlock>, duty: &Mutex<Duty>) {
-    let mut has_ended = false;
+    let mut had_ended = false;
     while let Some(block) = block.upgrade() {
         let duty = duty.lock();
-        if !duty.is_attended || has_ended {
+        let has_ended = duty.is_attended
+            && duty.mount.upgrade().is_none_or(|mount| mount.has_ended() || !mount.has_node(ROOT_NODE));
+        // One interval lets the kernel finish failing the connection's requests, among them the tripwire.
+        let stands_in = !duty.is_attended || (had_ended && has_ended);
+        had_ended = has_ended;
+        if stands_in {
             match reader.next(&block, Duration::ZERO) {
                 Ok(write_back) => write_back.into_iter().for_each(|it| block.answer(it, Ok(()))),
                 Err(_) => return,
@@ -268,10 +273,7 @@ fn stand_in(mut reader: Reader, block: &Weak<SyncBlock>, duty: &Mutex<Duty>) {
             drop(duty);
             block.await_request(POLL_INTERVAL);
         } else {
-            has_ended =
-                duty.mount.upgrade().is_none_or(|mount| mount.has_ended() || !mount.has_node(ROOT_NODE));
             drop((duty, block));
-            // This also lets the kernel finish failing the connection's requests, among them the tripwire.
             std::thread::sleep(POLL_INTERVAL);
         }
     }

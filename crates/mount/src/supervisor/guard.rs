@@ -80,8 +80,11 @@ impl Connection {
     /// As [`Self::open`], for a mount that another process has made. Also `None` if its processes cannot be told.
     pub fn of_mount_on(path: &Path) -> Option<Self> {
         let number = DeviceNumber::of_mount_on(path)?;
-        let slots = if is_linux_at_least(NAMES_CONNECTIONS) { None } else { Some(find_slots(number)?) };
-        Some(Self { slots, ..Self::open(number)? })
+        let mut connection = Self::open(number)?;
+        if !is_linux_at_least(NAMES_CONNECTIONS) {
+            connection.slots = Some(find_slots(number, connection.user()?)?);
+        }
+        Some(connection)
     }
 
     /// The guard is no child of this process, and lasts for as long as the mount.
@@ -214,17 +217,20 @@ fn watch(connection: &Connection) -> Result<()> {
     }
 }
 
-/// The inode number of the request slots of the process, live or dead, that has the mount's loop device open.
-fn find_slots(mount: DeviceNumber) -> Option<u64> {
+/// The inode number of the request slots of the user's process, live or dead, that has the mount's loop device open.
+fn find_slots(mount: DeviceNumber, user: u32) -> Option<u64> {
     let device = mount.is_of_block_mount().then(|| mount.block_device())?;
     let in_thread = |thread: PathBuf| {
         let links = Vec::from_iter(entries(&thread.join("fd")));
         let has_device = links.iter().any(|link| fs::read_link(link).is_ok_and(|it| it == device));
         links.iter().filter(|_| has_device).find_map(|link| inode_of_slots(link))
     };
-    entries(Path::new("/proc")).find_map(|process| match entries(&process.join("fd")).next() {
-        Some(_) => in_thread(process),
-        None => entries(&process.join("task")).find_map(in_thread),
+    let is_users = |process: &PathBuf| fs::metadata(process).is_ok_and(|it| it.uid() == user);
+    entries(Path::new("/proc")).filter(is_users).find_map(|process| {
+        match entries(&process.join("fd")).next() {
+            Some(_) => in_thread(process),
+            None => entries(&process.join("task")).find_map(in_thread),
+        }
     })
 }
 
