@@ -28,7 +28,7 @@ Operators unmount those hosts once. Stored data of every format level still open
 ## What the check cannot see
 
 Suppose that 0.2.0 served a mount, 0.3.0 took it over, and no process of 0.2.0 is left, because it was a rollback or because the supervisor was killed and replaced. Nothing records that history.
-A file with two nodes, and a mount that has lost `syncfs`, are then refused when the new process inherits them. The supervisor runs the old program again.
+A file with two nodes is then refused when the new process inherits it, and the supervisor runs the old program again. A mount that has lost `syncfs` buffers no writes.
 Two leftovers cannot be recognised, if they have lasted through both upgrades. A shared lock still counts as exclusive, which can give a needless `EIO` after the lock is lost.
 A program that started under 01a14f72, the release before 0.2.0, is still unknown to meta.
 
