@@ -92,3 +92,8 @@ Those six are in `testing/open-seeds.tsv`, and **CI does not run them**.
 
 After those fixes, all 1,471 regression cases ran once on a debug build, 44 at a time beside the Rust tests, at a load of about 300.
 One failed: in `test_a_write_whose_last_part_finds_the_kernels_queue_full_is_whole`, the asynchronous write gave `EINTR`. That is not traced. Nine more runs under that load, meant to show the cause, passed.
+
+## The second full run
+
+Chaos with seed 185712 failed. A frozen host dropped a store, and the next `msync` on each of three other hosts gave `EIO`. That is [the new rule](bugs/directory-rename-ignores-losses.md): dropped stores are reported as dropped writes are.
+The check still had the old rule. It now allows each descriptor one such report for each store that a lost host failed, and the same history passes.
