@@ -12,7 +12,6 @@ use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::InHeader;
-use crate::fuse::own_calls::remembered_size;
 use crate::kernel::file::KernelFile;
 use crate::kernel::least_sizes::{LeastSizes, Reader, Since, Survey};
 use crate::kernel::sizes::Shown;
@@ -157,7 +156,7 @@ impl Adapter {
         let size = if !may_have_less {
             low
         } else if self.sizes.look(node, |it| it.high()) > self.split.limits.shortest_cut() {
-            remembered_size(node).unwrap_or(0)
+            self.sizes.ask_kernel(node).unwrap_or(0)
         } else {
             0
         };
