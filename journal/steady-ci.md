@@ -96,7 +96,8 @@ One failed: in `test_a_write_whose_last_part_finds_the_kernels_queue_full_is_who
 ## The second full run
 
 Chaos with seed 185712 failed. A frozen host dropped a store, and the next `msync` on each of three other hosts gave `EIO`. That is [the new rule](bugs/directory-rename-ignores-losses.md): dropped stores are reported as dropped writes are.
-The check still had the old rule. It now allows each descriptor one such report for each store that a lost host failed, and the same history passes.
+The check still had the old rule. Allowing each descriptor one such report for each store that a lost host had failed made that history pass, but for a stall that CI ignores.
+A second reading showed that this excused every later error, because the workload opens the file again after each. The check now counts reports for each host. The history was gone by then, so only a unit test covers that.
 
 ## The third full run
 

@@ -129,17 +129,21 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
             || process_crashes.iter().any(|crash| is_unreported(crash.host, crash.from, crash.until)))
 }
 
-/// Whether the call is a store whose `msync` reports that another host, which was lost or crashed, dropped a store to the
-/// file. Each descriptor may do so once for each such store.
+/// Whether the call is a store whose `msync` reports that another host dropped a store to the file. Each host stores through
+/// one descriptor at a time, and so may do that once for each such store. A killed host reports no dropped store.
 fn reports_dropped_stores(history: &History, call: &Call) -> bool {
     let failed_stores = || {
         let is_failed_store = |it: &&Call| it.path == call.path && !it.answered() && is_store(history, it);
         history.calls.iter().filter(is_failed_store)
     };
-    let dropped =
-        failed_stores().filter(|it| it.host != call.host && it.start <= call.end && was_struck(history, it));
-    let reported = failed_stores().filter(|it| it.handle == call.handle && it.start < call.start);
-    is_store(history, call) && reported.count() < dropped.count()
+    let was_killed =
+        |it: &Call| history.timeline.hits_during(it.host, history.opened(it), it.end).any(|hit| hit.killed);
+    let is_dropped = |it: &&Call| {
+        it.host != call.host && it.start <= call.end && was_struck(history, it) && !was_killed(it)
+    };
+    let is_report = |it: &&Call| it.host == call.host && it.start < call.start && !was_struck(history, it);
+    is_store(history, call)
+        && failed_stores().filter(is_report).count() < failed_stores().filter(is_dropped).count()
 }
 
 /// A store to a mapping ends with `msync`.
@@ -312,14 +316,22 @@ mod tests {
             mapped: Mapped::ReopenedFixed,
             ..Mode::default()
         };
-        for (lost_store, reports, violations) in [(EIO, 1, 0), (EIO, 2, 1), (Reply::Done, 1, 1)] {
+        for (lost_store, is_killed, reports, violations) in
+            [(EIO, false, 1, 0), (EIO, false, 2, 1), (Reply::Done, false, 1, 1), (EIO, true, 1, 1)]
+        {
             let mut sketch = Sketch::default();
-            let [lost, reporter] =
-                [1, 0].map(|host| sketch.call(host, "file", Request::Open(mode), Reply::Done).id);
+            let open =
+                |sketch: &mut Sketch, host| sketch.call(host, "file", Request::Open(mode), Reply::Done).id;
+            let lost = open(&mut sketch, 1);
             sketch.hit(1);
             sketch.through(lost, write(0, 8, 1), lost_store);
-            (0..reports).for_each(|_| _ = sketch.through(reporter, write(8, 8, 2), EIO));
-            assert_eq!(verdict(&sketch).len(), violations);
+            for _ in 0..reports {
+                let reporter = open(&mut sketch, 0);
+                sketch.through(reporter, write(8, 8, 2), EIO);
+            }
+            let mut history = sketch.history();
+            history.timeline.hits[0].killed = is_killed;
+            assert_eq!(check(&history).len(), violations);
         }
     }
 
