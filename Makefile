@@ -21,7 +21,7 @@ harnesses:
 # `make test SUITES=all` is what CI runs. It needs root. `scripts/test --help` lists the suites.
 SUITES := quick
 test:
-	@scripts/provide compiler linters cargo-deny fuse etcd current-etcd nftables conformance python fuzzing openssl iproute2 rsync e2fsprogs lmdb
+	@scripts/provide compiler git linters cargo-deny fuse etcd current-etcd nftables conformance python fuzzing openssl iproute2 rsync e2fsprogs lmdb
 	@scripts/test $(SUITES)
 
 test-slow test-python test-regressions: test-%:

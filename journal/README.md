@@ -112,6 +112,7 @@ that earlier entries use. These recur everywhere:
 | [Room](room.md) | Refusing a write on a full cluster before it is buffered |
 | [Quotas](quotas.md) | Enforcing a quota without discarding buffered writes, and keeping etcd from filling |
 | [Checksums for stored metadata](store-checksums.md) | Noticing a damaged member of etcd, and reading around it |
+| [Silent hosts](silent-hosts.md) | Keeping a silent host's deleted files, and letting an operator declare it dead |
 
 ## Snapshots
 
@@ -122,6 +123,7 @@ that earlier entries use. These recur everywhere:
 | [Caching snapshots on the hosts](snapshot-caching.md) | What the kernel keeps of a snapshot, and opens that do not reach meta |
 | [Snapshot commands and schedules](snapshot-commands.md) | Taking and restoring snapshots without credentials, retention, and what a million files and 100 snapshots cost |
 | [Checking snapshots from outside](snapshot-chaos.md) | How chaos proves that a snapshot is one moment of its tree, and the planted bugs that it catches |
+| [Snapshots beside a lost writer](incomplete-snapshots.md) | Naming the files that a snapshot does not hold in full |
 
 ## Reading
 
@@ -176,6 +178,11 @@ that earlier entries use. These recur everywhere:
 | [One node for each file](one-node.md) | Deciding renames and applying modes without a second inode in the kernel |
 | [One kind of mount](one-kind-of-mount.md) | Refusing confined mounts and hidden callers, and buffering nothing without `syncfs` |
 | [Permission checks that a race defeated](rename-permissions.md) | Why meta, and not only the kernel, checks sticky directories |
+| [Inflating sizes from the supervisor](inflating-from-the-supervisor.md) | Preventing a false end of file while the serving process is frozen |
+| [Seen sizes](seen-sizes.md) | Keeping the kernel's size in step with truncates, and with what calls have seen |
+| [Cut reads](cut-reads.md) | Refusing an asynchronous read that the kernel has shortened to an old size |
+| [`syncfs` through the loop device](syncfs-through-the-loop-device.md) | Making `syncfs` wait for buffered writes before Linux 6.18 |
+| [Late parts](late-parts.md) | Keeping a split call whole when one of its parts comes late |
 
 ## Memory-mapped files
 
@@ -192,6 +199,7 @@ that earlier entries use. These recur everywhere:
 | [Running programs](running-programs.md) | `ETXTBSY` across hosts, at no cost to other opens |
 | [Mapped stores](mapped-stores.md) | Letting two hosts write different bytes of one page |
 | [The order of a mount's waits](order-of-waits.md) | What a call may hold while it waits for a lease |
+| [Pausing the processes that map a file](paused-mappers.md) | Stopping programs while the kernel has pages that they must not use |
 
 ## Python
 
@@ -221,6 +229,7 @@ that earlier entries use. These recur everywhere:
 | [fsck](fsck.md) | Checking a live cluster without false alarms |
 | [Backups](backup.md) | Restoring old metadata safely when the file data has changed since |
 | [Format levels](format-levels.md) | Upgrading a cluster node by node under load, rolling back, and finalising |
+| [The oldest release](oldest-release.md) | Why a mount that is older than 0.3.0 is not taken over |
 
 ## Testing
 
@@ -243,3 +252,25 @@ that earlier entries use. These recur everywhere:
 | [The processor time of `make test`](test-time.md) | Where the time goes, and which compiler settings reduce it |
 | [Subdirectories, containers and the package](containers-and-package.md) | Mounting a directory by its inode, and what installing a package may restart |
 | [Bugs found](bugs-found.md) | Each bug with its cause, its fix and its regression test |
+| [Steady CI](steady-ci.md) | Repeatable seeds, listed skips, and upgrades from the previous release |
+
+## Work that is not in use yet
+
+These entries describe commit `3c45cc8b`, which was never released. Each says under **State** which parts are in the product, and which are behind a shut gate or were left out.
+
+| Entry | Subject |
+|---|---|
+| [Gates](gates.md) | How that work is being brought in, a feature at a time |
+| [Leases through outages](leases-through-outages.md) | Reading on while etcd, the managers and meta are down |
+| [Settled files](settled-files.md) | Reading older files after a power cut, while their chains are unproven |
+| [Lent writes and cut-through](lent-writes.md) | Sending a write without copying it, and forwarding it as it arrives |
+| [Short appends](short-appends.md) | Writing fewer bytes to the drive for a small synced append |
+| [One request for each drive](requests-for-each-drive.md) | Deleting and fencing many chunks in one request |
+| [Small changes](small-changes.md) | Fewer commits for each file of `tar`, `rsync` and `cp` |
+| [When all hosts read one file](crowds.md) | Filling every link during the restore of a checkpoint |
+| [Leaner reads](leaner-reads.md) | The storage servers' processor time for each GiB |
+| [Poor links](poor-links.md) | Going around a faulty link among saturated ones |
+| [Names, interfaces and reboots](real-networks.md) | What real clusters meet and labs hide |
+| [Four times the fleet](four-times-the-fleet.md) | The manager and meta with 1,000 servers and 12,500 clients |
+| [Reads through a preloaded library](preloaded-reads.md) | Reading without a round trip through FUSE |
+| [FUSE over io_uring](io-uring.md) | A transport that gained nothing in the training job |

@@ -100,3 +100,20 @@ The VM's host withheld processor time during the next comparison, so its trainin
 | Stats/s | 16,325, 14,487, 18,290 | 15,854, 16,432, 16,162 |
 | Rereading 1 GiB with `dd bs=16M`, GB/s | 3.9, 4.2, 3.9 | 3.7, 3.3, 3.5 |
 | The same with `bs=64M` | 3.0, 3.3, 3.1 | 3.0, 2.8, 2.9 |
+
+## From 0.3.0 to the end of its losses and wrong answers
+
+The command was `testing/measure/from-drives train`, on a quiet 32-core AMD EPYC VM. The two commits ran alternately, with no warm-up, so the first run of 4c1eacb1 was also the machine's first.
+The newer commit has the fixes, and the lower crates of 3c45cc8b with [their gates shut](gates.md). The ranges overlap, so the job is neither faster nor slower.
+
+| | 4c1eacb1 | 1dc4052b |
+|---|---|---|
+| GiB/s | 4.16, 6.07, 6.26 | 6.42, 5.70, 6.12 |
+| p99.9, ms | 298, 342, 259 | 279, 329, 327 |
+| Longest read, ms | 388, 515, 415 | 421, 494, 481 |
+| Checkpoint, GiB/s | 0.90, 1.97, 2.00 | 1.92, 1.92, 2.06 |
+| CPU-s for each GiB | 3.62, 3.43, 3.28 | 3.18, 3.47, 3.35 |
+| Of those, in the servers | 0.84, 0.82, 0.79 | 0.69, 0.80, 0.76 |
+| Only whole reads, GiB/s | 10.2, 8.6, 10.6 | 10.3, 9.6, 9.3 |
+| Only small calls, GiB/s | 7.1, 6.9, 7.0 | 7.3, 6.9, 7.1 |
+| Only mappings, GiB/s | 3.7, 3.8, 3.7 | 3.6, 3.7, 3.8 |

@@ -2,7 +2,7 @@
 
 **Summary.** In one of two runs of `catena-test fleet` at 01a14f72, the clients had not connected after ten minutes, and the manager handed over with no fault.
 There were four loops in which overload made more load, and one fault of the harness. Clients now get a compact table from a copy with its own lock,
-on threads that no server shares, and callers back off when a server sheds them. All now connect in 6 to 8 s, but [later phases of the run have become worse](#the-rest-of-the-run-is-worse).
+on threads that no server shares, and callers back off when a server sheds them. All now connect in 5 to 8 s. That first [made later phases worse](#the-rest-of-the-run-is-worse), because [a late manager was given more work](#a-late-manager-was-given-more-work).
 
 | Three alternating runs on a quiet machine of 32 cores | 01a14f72 | 013ed445 |
 |---|---|---|
@@ -68,8 +68,51 @@ The third run of bb51fba1 was short of processor time. It had seven handovers, a
 | Sent by the new manager, MiB | 27 to 106 | 1,938, 2,294 |
 | Handovers | 0, 0, 0 | 2, 2 |
 
-This has not been traced. There are three leads:
+We had three leads:
 
 - The harness now gives the clients 60 shares of the processors in place of one, so they can starve the leaders. Running each harness with the other commit's servers would show that.
 - A new leader numbers its members afresh, so every client needs a page at once, and even an unchanged table then goes through the rate limit.
 - The manager's threads for clients have the same priority as those for heartbeats, and double the threads that share its processor time.
+
+## A late manager was given more work
+
+The manager needs 1.3 cores when the fleet is idle. In every bad phase the machine was full, and the manager got 0.6 to 0.8. Linux shares processors between sessions first, so its threads' priority counted for nothing.
+Changed chains explain only a tenth of the 2 GiB. The causes below come from those figures and from reading. We did not reproduce each alone, and found no wrong answer.
+
+| Once the manager was late | Now |
+|---|---|
+| Its session had the share of one storage server | The manager, meta and the lab's etcd raise their own session's share. Threads for clients yield to those for heartbeats |
+| Late servers were to be avoided, so every client got up to 26 KB of identifiers each second, outside the rate limit | A byte for each drive, within the limit |
+| A new leader sent each client all members, and even an empty page queued | Members come only with a page that they shorten. Small pages skip the queue |
+| Each stuck client asked for its chain 13 times a second | The manager holds the request for 400 ms, or until the chain changes |
+| Servers sent a loading standby 8,000 heartbeats a second | It holds a repeated heartbeat for 200 ms, or until it leads |
+| Clients dialled a dead leader four times as often as they called a live one | The same interval for both |
+| Late check-ins caused a handover | A leader that finds itself overloaded holds out for 5 ms for each user, up to 20 s |
+
+One run with all of these, on the quiet machine, passed with no handover. The longest call took 0.4 s in the first reads, 2.8 s when the rack died, and 1.6 s when the manager did. The new leader sent 159 MiB.
+We did not measure the changes apart, so the session's share alone may explain most of that.
+
+Afterwards, commits were limited to 256 chains while a rack's servers are being declared dead. That was not measured at full size.
+
+## Idle nodes
+
+In that run the idle fleet used 15 cores: 6.5 in threads for connections, 2.9 in the drives' ticks, 1.9 in maintenance and scrubbing, and 1.2 for heartbeats. The target is 6.
+
+- A drive with no work and ample space ticks once a second, and not 20 times.
+- Connections are told of a revocation, where each polled for one.
+- A poll of meta no longer draws a ping, and a process's check-ins share their wake-ups.
+- A client no longer walks its open files while nothing is read.
+
+**The whole idle fleet was not measured again.** Heartbeats and polls keep their rates, because a failover's time depends on them.
+
+## Three full runs
+
+At d31c937e, on a quiet machine of 32 cores, `catena-test fleet` passed three times of three, with no handover and no wrong byte.
+
+| | Runs | Target |
+|---|---|---|
+| All clients connected, s | 3.8, 3.7, 3.7 | 15 |
+| Idle, cores | 7.6, 7.1, 7.7 | 6, missed |
+| Longest call when a server dies, s | 1.8, 2.2, 1.9 | 3 |
+| When a rack dies, s | 2.2, 2.3, 2.4 | 3 |
+| When the manager dies, s | 2.0, 0.5, 1.9 | 3. It was 0.3 to 0.8 at 01a14f72 |

@@ -124,3 +124,19 @@ These commands run the same workloads, but generate the data on the mount:
 
     testing/measure/real-programs LAB/mnt/0 LAB/mnt/1 --scale 0.5 --only unet3d --dlio-load 0.4
     testing/measure/real-programs LAB/mnt/0 LAB/mnt/1 --scale 0.5 --only resnet50 --dlio-load 1
+
+## The programs, beside `c411024`
+
+Each cell is the range of the runs of `testing/measure/real-programs` above.
+
+| | Catena | `c411024` |
+|---|---|---|
+| A numpy memmap whose pages are already in the host's memory, while another process opens the file, samples/s | 233,000-256,000 | 3,000-3,600 |
+| A new memmap for each batch, second pass, samples/s | [4,100-5,300](loader-bottlenecks.md#results) | 1,700-2,000 |
+| Four processes load one safetensors file of 1 GiB, s | 1.0 | 1.5-2.8 |
+| Accelerator use in unet3d, a simulated training job of the DLIO storage benchmark, [at 40% of its standard load](#dlio-on-a-quiet-machine) (a local disk gives 95-96%) | 91-95% | 95-96% |
+| The same for DLIO's job resnet50, at its standard load (a local disk gives 97%) | 97-98% | 95-97% |
+| PyTorch's ImageFolder over 5,000 files, second pass, s | 1.3-1.7 | 2.6 |
+| `import torch`, s | 7.8-9.8 | 7.6-10.2 |
+| `cp -r` of 5,000 files, s | 16.2-16.6 | 14.1-15.1 |
+| `rm -rf` of 5,000 files, s | 5.4 | 6.6-7.2 |

@@ -52,4 +52,4 @@ The median of 500 `mkdir`s on a lab of six servers, in ms, in three alternating 
 - A leader that reaches etcd but not its witnesses used to carry on. It now resigns if the manager hears those servers and there is a standby.
 - Many tests of clients freeze every storage server to hold a write in flight, and expect meta to commit meanwhile. Eight of the first hundred library tests hung. No safe rule allows that:
   witnesses that were all absent cannot tell it from a power cut. So each such test asks for meta's hidden flag `--unsafe-skip-silent-witnesses`.
-  At first whole suites had it, which took about 630 tests off the default settings for the sake of about 50.
+  At first whole suites had it, which took about 630 tests off the default settings for the sake of about 50. [Most of those turned out not to need it](steady-ci.md#the-safeguard-that-tests-switch-off).

@@ -62,4 +62,4 @@ Ways to hold `sync` instead, of which none was built:
   under which the kernel trusts its own sizes.
 - **Keep a page of the loop device dirty.** `sync_filesystem` waits for the block device of a `fuseblk` mount. If a second FUSE
   connection backed that device, its write could stand for `SYNCFS` on older kernels. It needs recovery for that
-  connection, and a page that is dirty again before each write returns. This is the one worth trying.
+  connection, and a page that is dirty again before each write returns. This is the one worth trying, and [it worked](syncfs-through-the-loop-device.md).

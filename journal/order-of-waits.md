@@ -22,6 +22,7 @@ So it can need rows 2 and 3, and through a keeper's page read rows 4 and 5. Thos
 
 | Wait | What ends it |
 |---|---|
+| A recall, for a thread that has faulted on a page twice to get a core | It stops waiting [after 1 s](bugs/read-starved-by-recalls.md), and the thread faults again |
 | A drop, for a page that is being read | The drop goes around it, and the read starts again |
 | A drop, for a place in the kernel's queue | Waiting read-ahead is failed (`mount/src/kernel/lease_waits.rs`) |
 | A drop, for a write-back that needs ownership | The write-back is answered first, and applied later |

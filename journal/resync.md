@@ -105,8 +105,20 @@ and 0.32 for the worst over the best. In traces, a rebuild now mostly lasts as l
 
 ## Under load
 
-The first guess stayed: while clients are active a drive copies one chunk at a time, when its queue is empty or after 200 ms. Reads kept
-their rate, the accelerators stayed 100% busy, and the longest read took 1.0 s.
+At first, a drive whose clients were active copied one chunk at a time, when its queue was empty or after 200 ms. Reads kept their rate. But a saturated drive's queue is never empty,
+so it gave repair 20 MiB/s however fast it was. That rule predated [the drive's queue](drive-queues.md), which already gives repair one byte for every eight that are read. Copies now go straight to that queue. Only the scrub still waits for gaps.
+
+One drive of four was replaced while `catena bench train --access direct` ran. The drives were throttled to 150 MiB/s, with their data in memory and no cache, on three cores of a busy machine. The builds took turns, three times.
+
+| Reads ask for | | Waiting for gaps | The queue alone |
+|---|---|---|---|
+| 50% of four drives | Fill rate, MiB/s | 85, 71, 69 | 92, 109, 102 |
+| | Of the bandwidth that reads left | 76%, 69%, 71% | 86%, 91%, 99% |
+| | Accelerators busy | 100% | 100% |
+| 120% | Fill rate, MiB/s. A ninth of three drives is 50 | 46, 41, 43 | 60, 53, 62 |
+| | Accelerators busy | 65%, 64%, 65% | 68%, 62%, 64% |
+
+An earlier run, with drives of 100 MiB/s, gave 73% of what was left. It began while the job was still filling its prefetch queue, so these wait 5 s first.
 
 ## A second's stall after a cut heals
 

@@ -23,3 +23,16 @@ Only the last was built. The others were ruled out by reasoning.
 - A file's first execution waits for the lease of a dead host that holds the file.
 - A host that was cut off may have the file open for writing when it returns. Its writes are refused. So are those of the previous release, which cannot be asked.
 - Read-only credentials give no claim, for the reason that they give no lock: it could keep writers out for ever.
+
+## Hosts with read-only credentials
+
+Such a host cannot stop a writer, so it stops its own program: it reads no page of the file while an earlier build still runs. It needs a way to tell builds apart.
+
+| Option | Verdict |
+|---|---|
+| The change time | A `chmod`, or a new build that is renamed over the old one, would end the running programs. |
+| The modification time and the size | `touch` would end them, and `cp -p` of a reproducible build with the same size would go unnoticed. It remains for a meta server of release 0.3.0, and for a file that was still being written when the program began. |
+| A hash of the file | Every start would read the whole program. |
+| **The revision at which the file's last write epoch ended** | Chosen. Meta stores it already, and now sends it in `InodeInfo`. |
+
+A recovery record carries the build to the next serving process. Other processes on that host cannot map the file or `sendfile` from it until the old program has ended, since all share its pages. They can `read` it.

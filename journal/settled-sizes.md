@@ -20,7 +20,7 @@ The kernel always applies the answer, and the call returns only after the kernel
 | Does an unanswered write hold the inode lock? | If it ends past the present size; if it ends past every size since the last settle that found no write in flight | The second. The model refutes the first in three calls: an asynchronous overwrite, a truncate that overtakes it, and a raise that the late truncate undoes. |
 | Where is the last page dropped, so that stores past the end vanish? | In the raise; before this host's call changes the file | Before the change. A raise can come during a truncate, which holds up the drop's write-back, or in a read of that very page. Another host's growth has dropped all pages anyway. |
 | How does a cut-off host keep `sendfile` from ending early? | It *inflates* the size to 2^62, 1.5 s before its lease ends | It holds the inode lock meanwhile only if the file has an appender, whose position would be 2^62. Calls behind that lock cannot be killed, and `close` is one. |
-| Should the supervisor inflate for a frozen serving process? | | Not built. The process may have frozen just before it answered an `lseek`, which would then give 2^62. |
+| Should the supervisor inflate for a frozen serving process? | | Not at first: the process may have frozen just before it answered an `lseek`, which would then give 2^62. [It does now](inflating-from-the-supervisor.md). |
 
 ## What failed
 

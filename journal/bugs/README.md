@@ -7,27 +7,20 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
-| [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
-| [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
-| [After `catena abandon` or a restore, a file with missing chunks can be renamed with no error](file-with-missing-chunks-can-be-published.md) | wrong answer |
-| [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
-| [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
-| [`splice` ended early after another host's truncate had returned](splice-ended-early-after-a-truncate.md) | wrong answer |
-| [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
-| [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
+| [An overwrite that outlasts its lease keeps the old times](overwrite-across-a-lost-lease-keeps-the-old-times.md) | wrong answer |
+| [`sendfile` gives a modified page's old bytes while the serving process is frozen](sendfile-takes-a-modified-page-of-a-frozen-mount.md) | wrong answer |
+| [An asynchronous read can end early behind a starved caller, or after its host's own snapshot](size-lags-behind-a-starved-caller-or-a-snapshot.md) | wrong answer |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
-| [The rename of an accepted file gives `EIO` although its missing bytes have returned](accepted-file-is-refused-after-its-bytes-return.md) | broken promise |
-| [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
+| [`syncfs` stopped succeeding after a crash, on an emulated Linux 6.1](syncfs-stalled-on-an-emulated-kernel.md) | hang |
+| [An append can give `EINTR` on a host whose mount keeps crashing while it is cut off](append-is-refused-after-crashes-in-a-partition.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
-| [A shared lock from before an upgrade counts as exclusive](inherited-shared-lock-counts-as-exclusive.md) | broken promise |
-| [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
+| [A remount just before a failover can report a loss that did not happen](handover-before-a-failover-reports-a-loss.md) | needless error |
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
@@ -43,37 +36,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [`copy_file_range` was made twice, and undid another host's later write](copy-was-made-twice.md) | lost data |
-| [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
-| [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
-| [A file that a cut-off host had open was deleted under it](open-file-is-deleted-under-a-silent-host.md) | lost data |
-| [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
-| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
-| [`syncfs` succeeds and saves nothing, where the mount cannot have the type `fuseblk`](syncfs-saves-nothing.md) | lost data |
-| [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
-| [An append on a cut-off host took the inflated size for its position](append-took-the-inflated-size.md) | wrong answer |
-| [An asynchronous read beside an append can end inside a record](asynchronous-read-ends-inside-a-record.md) | wrong answer |
-| [`copy_file_range` tears chunks if its target has ever been mapped](copy-into-a-once-mapped-file-tears-chunks.md) | wrong answer |
-| [An asynchronous read can have a file's new bytes and its old length](cut-read-mixes-new-bytes-with-an-old-length.md) | wrong answer |
-| [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
-| [A long append that fails can leave its first bytes in the log](failed-long-append-leaves-its-first-bytes.md) | wrong answer |
-| [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
-| [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
-| [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
-| [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
-| [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
-| [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
-| [A mapping can stay stale on a host whose mount is frozen or dead](mapping-stays-stale-on-a-cut-off-host.md) | wrong answer |
-| [A mapping stays stale on a cut-off host whose mount can start no thread](mapping-stays-stale-without-threads.md) | wrong answer |
-| [After a crash or an upgrade, the mount can write to a reader's memory outside its buffers](mount-writes-to-a-readers-memory.md) | wrong answer |
-| [An `RWF_NOAPPEND` write is appended](noappend-write-is-appended.md) | wrong answer |
-| [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
-| [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
 | [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
-| [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
-| [An asynchronous read can end inside a record that is appended after its submission](submitted-read-ends-inside-a-record.md) | wrong answer |
-| [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
-| [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
@@ -96,6 +59,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Filling a preallocated file made other writes fail](filling-a-preallocation-refused-other-writes.md) | broken promise |
 | [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
 | [A healthy host gets `EIO` for writes that another host has lost](healthy-host-hears-of-another-hosts-loss.md) | broken promise |
+| [A host that keeps failing held up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
 | [A lost lock makes other processes' database fail](lost-lock-fails-a-neighbours-database.md) | broken promise |
 | [A file's new owner is refused through a descriptor from before the `chown`](new-owner-is-refused-through-an-old-descriptor.md) | broken promise |
@@ -113,8 +77,25 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
+| [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
+| [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
+| [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
+| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
+| [`syncfs` succeeded and saved nothing](syncfs-saves-nothing.md) | lost data |
+| [An append on a cut-off host took the inflated size for its position](append-took-the-inflated-size.md) | wrong answer |
+| [`copy_file_range` gives a short count although the source goes on](copy-is-short-beside-growth.md) | wrong answer |
 | [`flock` on a directory does not exclude other hosts](directory-flock-ignores-other-hosts.md) | wrong answer |
+| [After another host moves a directory, `..` leads to its old parent](dot-dot-leads-to-the-old-parent.md) | wrong answer |
+| [`copy_file_range`, `sendfile` and asynchronous reads report a false end of file](false-end-of-file-at-the-remembered-size.md) | wrong answer |
+| [Two hosts hold one `fcntl` lock that counts from the end of the file](lock-from-the-end-uses-the-remembered-size.md) | wrong answer |
+| [A mapping can stay stale on a host whose mount is frozen or dead](mapping-stays-stale-on-a-cut-off-host.md) | wrong answer |
+| [A Python job's other threads run on for a moment after SIGTERM](other-threads-run-on-after-sigterm.md) | wrong answer |
+| [Another host's read just after `munmap` can miss the stores](read-after-munmap-misses-stores.md) | wrong answer |
+| [`ulimit -f` and `FIONREAD` go by a size that another host has truncated away](size-limit-uses-the-remembered-size.md) | wrong answer |
+| [`sendfile` into a file, and a buffered io_uring call on an older kernel, are atomic only in parts](some-calls-are-split-on-any-disk.md) | wrong answer |
 | [The file position after an append is wrong](wrong-position-after-an-append.md) | wrong answer |
+| [An append through a reused io_uring entry can be refused](ring-append-was-refused.md) | broken promise |
 | [Before Linux 6.6, every shared mapping fails with `ENODEV`](shared-mappings-fail-before-linux-6-6.md) | broken promise |
 
 ## Not a bug
@@ -142,6 +123,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Replaced chunks were not kept for a backup that meta did not know of](chunks-were-not-kept-for-some-backups.md) | lost data |
 | [Closing a client hid dropped writes](closing-a-client-hid-dropped-writes.md) | lost data |
 | [A copy into part of a page discarded the stores to the rest of it](copy-discards-stores.md) | lost data |
+| [`copy_file_range` was made twice, and undid another host's later write](copy-was-made-twice.md) | lost data |
 | [After a crash, the later parts of an asynchronous write were served alone](crash-let-later-parts-overwrite-records.md) | lost data |
 | [Ctrl-C dropped written text, and `close` succeeded](ctrl-c-dropped-written-text.md) | lost data |
 | [Python: Ctrl-C can hide the loss that a directory's rename reports](ctrl-c-hides-a-loss-below-a-renamed-directory.md) | lost data |
@@ -177,7 +159,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A hidden caller's `RWF_APPEND` write landed in the wrong place](hidden-append-landed-in-the-wrong-place.md) | lost data |
 | [A host that only had a file open cost a cut-off writer its unsynced writes](idle-follower-took-a-cut-off-hosts-writes.md) | lost data |
 | [A job ran on after SIGTERM, and published half a file](job-ran-on-after-sigterm.md) | lost data |
+| [The kernel discards a store that is made just after a copy or a punch](kernel-discards-a-store-after-a-copy-or-a-punch.md) | lost data |
 | [The kernel zeroed another host's later write in a mapped page](kernel-zeroed-another-hosts-later-write.md) | lost data |
+| [Over io_uring, a repeated `fsync` could confirm stores that a crash had lost](killed-ring-hid-a-write-back.md) | lost data |
 | [A killed process's io_uring write landed over its successor's](killed-ring-write-lands-late.md) | lost data |
 | [A killed process's write landed over a later, synced write](killed-writers-change-lands-late.md) | lost data |
 | [With one etcd member left, the guide discarded it for a backup](last-etcd-member-was-discarded.md) | lost data |
@@ -198,6 +182,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Lowering a size without the inode lock could raise it unrecorded](lowering-without-the-lock-could-raise-the-size.md) | lost data |
 | [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |
 | [The members that noticed a lost write were evicted](member-that-noticed-a-lost-write-was-evicted.md) | lost data |
+| [A mistyped address of etcd became a local directory](mistyped-etcd-address-became-a-directory.md) | lost data |
 | [A move left both of a chain's copies on one server](move-left-both-copies-on-one-server.md) | lost data |
 | [A neighbour's lock lets a program that has lost its own lock truncate the file](neighbours-lock-admits-a-late-truncate.md) | lost data |
 | [A change of manager after a power cut let meta serve an old copy of etcd](new-manager-ends-metas-wait-for-witnesses.md) | lost data |
@@ -213,6 +198,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One truncate emptied two files](one-truncate-emptied-two-files.md) | lost data |
 | [The only good copies of a block were discarded when their servers returned](only-good-copies-of-a-block-were-discarded.md) | lost data |
 | [A descriptor's `fsync` succeeded over writes that were dropped while it was open](open-descriptor-missed-a-loss.md) | lost data |
+| [A file that a cut-off host had open was deleted under it](open-file-is-deleted-under-a-silent-host.md) | lost data |
 | [An open, unlinked file was deleted if its host was silent across a failover](open-unlinked-file-deleted-across-a-failover.md) | lost data |
 | [An outage of meta cost a volume's only host its unsynced writes](outage-of-meta-cost-the-only-host-its-writes.md) | lost data |
 | [Other hosts were not told of dropped writes if a grant overtook the owner's release](overtaken-release-hid-dropped-writes.md) | lost data |
@@ -255,6 +241,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
 | [An append during a mount's upgrade replaced another host's record](size-raised-after-the-handover.md) | lost data |
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
+| [A snapshot omitted dropped writes without saying so](snapshot-omits-dropped-writes.md) | lost data |
+| [Three spellings of one rack counted as three failure domains](spellings-of-a-rack-counted-as-three.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
 | [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
 | [A meta standby that outlived a power cut served an old copy of etcd](standby-served-an-old-copy-of-etcd.md) | lost data |
@@ -283,35 +271,49 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After `catena accept`, a file whose lost bytes give `EIO` can be published](accepted-file-with-lost-bytes-can-be-published.md) | wrong answer |
 | [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
 | [`catena trust --accept-data-loss` also makes volumes go on without their witnesses](accepting-data-loss-dismisses-witnesses.md) | wrong answer |
+| [Another host's `cp` changed a running program](another-host-overwrote-a-running-program.md) | wrong answer |
 | [An append landed after it had given `EIO`](append-lands-after-its-error.md) | wrong answer |
 | [An appender's `fsync` succeeded although another host's appends were lost](appenders-sync-hid-lost-appends.md) | wrong answer |
+| [An asynchronous read beside an append can end inside a record](asynchronous-read-ends-inside-a-record.md) | wrong answer |
 | [An asynchronous read mixed two versions of a chunk at a remount or a crash](asynchronous-read-was-torn-at-a-takeover.md) | wrong answer |
 | [An asynchronous write was taken for part of a later append](asynchronous-write-was-taken-for-a-later-append.md) | wrong answer |
 | [A slice of a file that was sized first changed neither `mtime` nor `ctime`](buffered-slice-leaves-the-times-unchanged.md) | wrong answer |
 | [A busy host said that a lock was held after its last close](busy-host-kept-a-closed-lock.md) | wrong answer |
 | [Bytes that `pread` had just returned lay past the end of the file](bytes-just-read-lay-past-the-end.md) | wrong answer |
+| [Python: `cat_ranges` gave compressed bytes with older versions of fsspec](cat-ranges-gave-compressed-bytes.md) | wrong answer |
+| [A false end of file after a `pwrite` or a punch beside another host's write](change-missed-the-growth-that-it-followed.md) | wrong answer |
 | [Another host's `chmod` removed a bind mount that covered the file](chmod-removed-a-bind-mount.md) | wrong answer |
 | [A host's record that a chunk is not in doubt outlives a restore](cleared-chain-outlives-a-restore.md) | wrong answer |
 | [After `catena accept --all`, a closed file that lacks bytes can be renamed with no error](closed-file-with-lost-bytes-can-be-published.md) | wrong answer |
 | [`copy_file_range` copied part of one write](copy-had-part-of-a-write.md) | wrong answer |
+| [`copy_file_range` tears chunks if its target has ever been mapped](copy-into-a-once-mapped-file-tears-chunks.md) | wrong answer |
 | [One create was applied twice](create-is-applied-twice.md) | wrong answer |
+| [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
+| [An asynchronous read can have a file's new bytes and its old length](cut-read-mixes-new-bytes-with-an-old-length.md) | wrong answer |
+| [After a crash of the mount, a cut read ended where the file never did](cut-read-outlived-its-size-in-a-crash.md) | wrong answer |
 | [A dead heir's unfinished write replaced an absentee's merged one](dead-heirs-write-replaced-a-merged-one.md) | wrong answer |
 | [A dead host's overwrite changes a file, but not its times](dead-hosts-overwrite-keeps-the-old-times.md) | wrong answer |
 | [A drive that was restored twice passed as proven, and served old data](drive-restored-twice-passed-as-proven.md) | wrong answer |
 | [A drive that has lost writes, but kept its side files, vouches for those writes](drive-vouches-for-writes-that-it-lost.md) | wrong answer |
+| [A scan went on in an etcd that had gone back, and two other wrong assumptions about etcd](etcd-was-misread-in-three-ways.md) | wrong answer |
 | [A failed write past the end of a file can appear after a `stat` has missed it](failed-extension-appears-after-a-stat.md) | wrong answer |
+| [A long append that fails can leave its first bytes in the log](failed-long-append-leaves-its-first-bytes.md) | wrong answer |
+| [After `catena abandon` or a restore, a file with missing chunks can be renamed with no error](file-with-missing-chunks-can-be-published.md) | wrong answer |
 | [A create on a host that was frozen past its lease took effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
 | [fsck found no damage in a file whose lost bytes gave an error](fsck-missed-the-lost-end-of-a-chunk.md) | wrong answer |
 | [`walk`, `find` and `du` found nothing in an outage](fsspec-found-nothing-in-an-outage.md) | wrong answer |
 | [`pipe` and `cat` ignored their options](fsspec-ignored-options.md) | wrong answer |
 | [Loaders read a transaction's uncommitted files](fsspec-listed-uncommitted-files.md) | wrong answer |
 | [fsspec moved a directory into its new name, if both names ended with a slash](fsspec-moved-a-directory-into-its-new-name.md) | wrong answer |
+| [A record that one host has read can still be past the end of the file on another](growth-seen-on-one-host-is-missed-on-another.md) | wrong answer |
 | [A hidden caller's append gave `EINTR` at SIGTERM, and took effect](hidden-append-took-effect-after-eintr.md) | wrong answer |
 | [A hidden caller can race with a refusal or a truncate](hidden-caller-races-with-a-refusal-or-a-truncate.md) | wrong answer |
 | [A host could cache old bytes just after a rollback](host-can-cache-old-bytes-after-a-rollback.md) | wrong answer |
 | [Killing a process can leave part of an overwrite that an io_uring worker was submitting](killed-ring-worker-tears-a-chunk.md) | wrong answer |
 | [Killing a process left part of its `write`](killed-writer-left-part-of-a-write.md) | wrong answer |
 | [Growth by a writer that was killed was never announced](killed-writers-growth-was-not-announced.md) | wrong answer |
+| [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
+| [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [The last part of a refused append was stored](late-part-of-a-refused-append-was-stored.md) | wrong answer |
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
 | [Restoring a later backup gave snapshots with wrong bytes](later-backups-snapshot-had-wrong-bytes.md) | wrong answer |
@@ -327,13 +329,18 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long asynchronous append was stored out of order](long-append-was-stored-out-of-order.md) | wrong answer |
 | [Calls that the kernel split tore chunks and interleaved appends](long-calls-are-split.md) | wrong answer |
 | [A read of over 16 MiB ended inside a record](long-python-read-ended-inside-a-record.md) | wrong answer |
+| [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
+| [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [`lseek` to the end could give the inflated size](lseek-gave-the-inflated-size.md) | wrong answer |
 | [`tar --sparse` archived zeros for a file that was filled through a mapping](mapped-file-showed-no-blocks.md) | wrong answer |
 | [A mapping can show bytes that its own host's `read` has already seen changed, while that change is stalled](mapping-lags-behind-a-punch-in-progress.md) | wrong answer |
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
+| [A mapping stays stale on a cut-off host whose mount can start no thread](mapping-stays-stale-without-threads.md) | wrong answer |
+| [After a crash or an upgrade, the mount can write to a reader's memory outside its buffers](mount-writes-to-a-readers-memory.md) | wrong answer |
 | [A move between volumes can drop a change of owner or of extended attributes](move-between-volumes-drops-a-change-of-owner.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |
+| [An `RWF_NOAPPEND` write is appended](noappend-write-is-appended.md) | wrong answer |
 | [A repair took an old block that only had the same checksum](old-block-with-the-same-checksum-was-served.md) | wrong answer |
 | [An old copy that is ahead of the other members hides the rollback](old-copy-that-is-ahead-hides-a-rollback.md) | wrong answer |
 | [An older release's `catena trust` made a cluster serve old bytes](old-trust-command-vouches-for-drives.md) | wrong answer |
@@ -341,6 +348,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`getcwd` gives `ENOENT` after a rename on its own host](own-rename-beside-a-lookup-breaks-getcwd.md) | wrong answer |
 | [A follower's own write kept it from raising the remembered size](own-write-hid-another-hosts-growth.md) | wrong answer |
 | [A file's owner counted too few blocks after `fallocate`](owner-counted-too-few-blocks.md) | wrong answer |
+| [The host that owned a file ended a call before a size that another host had seen](owner-missed-a-size-that-another-host-had-seen.md) | wrong answer |
 | [A writer tells the chain an outdated size, which hides a lost append or a filled gap](owner-names-the-size-at-its-grant.md) | wrong answer |
 | [Release 0.2.0's `catena trust --accept-data-loss` makes an upgraded cluster serve an old store](previous-trust-dismisses-witnesses.md) | wrong answer |
 | [A punch on full drives gave `ENOTCONN`](punch-gave-enotconn-on-full-drives.md) | wrong answer |
@@ -354,7 +362,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A read that races the end of a doubt gives old bytes, and its host caches them](read-races-the-end-of-a-doubt.md) | wrong answer |
 | [A refusal made an append of a repeated `RWF_NOAPPEND` write](refusal-made-an-append-of-a-noappend-write.md) | wrong answer |
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
+| [A firewall's rejection counted as proof that a server had stopped](rejected-connection-counts-as-a-stopped-server.md) | wrong answer |
 | [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
+| [A renamed kernel function would have misled the mount about its callers](renamed-kernel-function-would-mislead-the-mount.md) | wrong answer |
+| [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
 | [A restart of the storage servers ends a doubt, and old bytes are read](restart-ends-a-doubt.md) | wrong answer |
 | [After a restore, a rename publishes a file that was half written at the backup](restore-forgets-unsynced-writers.md) | wrong answer |
 | [`catena restore volume` lists a grafted volume's damaged files under other files' paths](restore-lists-paths-without-their-volume.md) | wrong answer |
@@ -375,6 +386,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
 | [An append that outlasted its lease was not announced to a new follower](slow-append-was-not-announced.md) | wrong answer |
 | [A slow raise of the remembered size could hide a smaller size that the kernel had learned since](slow-raise-hid-a-smaller-size.md) | wrong answer |
+| [`splice` ended early after another host's truncate had returned](splice-ended-early-after-a-truncate.md) | wrong answer |
 | [A read of over 16 MiB that reaches a bad chunk returns a short count](split-read-hides-a-later-error.md) | wrong answer |
 | [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
@@ -384,11 +396,14 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A store past the end of a file survived its growth](store-past-the-end-survives-growth.md) | wrong answer |
 | [After a crash, a stored append returned a short count](stored-append-returned-a-short-count.md) | wrong answer |
 | [A flipped bit on one member of etcd changes metadata silently](stored-metadata-has-no-checksum.md) | wrong answer |
+| [An asynchronous read can end inside a record that is appended after its submission](submitted-read-ends-inside-a-record.md) | wrong answer |
 | [After `catena trust`, a synced overwrite read as its old bytes](synced-overwrite-read-as-old-bytes-after-trust.md) | wrong answer |
 | [`restore table` misses writes made after `min-copies` was lowered](table-restore-assumes-the-old-min-copies.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
+| [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |
 | [An heir that had yet to be compared replaced an absentee's merged write](uncompared-heir-replaced-a-merged-write.md) | wrong answer |
 | [An unreadable block was read as zeros, if its data had their checksum](unreadable-block-was-read-as-zeros.md) | wrong answer |
+| [A split call that the mount cannot see is atomic only request by request](unseen-calls-are-split.md) | wrong answer |
 | [One misdirected write in an index gave old bytes](unverified-index-pages-were-believed.md) | wrong answer |
 | [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
 | [An inspected caller's `RWF_NOAPPEND` write was appended if its thread kept waking](waking-thread-passed-for-an-appender.md) | wrong answer |
@@ -411,6 +426,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A client that may only read could hold up a growing write for ever](guest-held-up-a-growing-write.md) | security |
 | [A client with no right to a volume pins its deleted files, and learns which inodes exist](guest-pins-deleted-files.md) | security |
 | [One guest takes all of a volume's sessions for guests, and holds without limit](guest-takes-all-sessions.md) | security |
+| [A client that may only read can delay an append for 31 s](guests-second-session-doubles-a-writers-wait.md) | security |
 | [A user's mappings could fill the mount's memory](inspection-filled-the-mounts-memory.md) | security |
 | [One volume's writer could fill every drive](limited-clients-and-containers-are-trusted-too-far.md) | security |
 | [One volume's writer could fill the drives' indexes, whatever its quota](limited-writer-filled-the-indexes.md) | security |
@@ -424,6 +440,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`catena remount --all` handed an ordinary user any file](remount-handed-a-user-any-file.md) | security |
 | [Root with fewer capabilities than the supervisor can run `catena remount`](remount-needs-only-one-capability.md) | security |
 | [`catena credentials revoke` accepted a mistyped ID without a word](revoke-accepted-a-mistyped-id.md) | security |
+| [A rollback to 01a14f72 makes a read-only mount writable](rollback-makes-a-read-only-mount-writable.md) | security |
 | [A server's credentials could not be revoked](server-credentials-could-not-be-revoked.md) | security |
 | [One read-only client takes all of a storage server's threads](slow-lanes-take-all-of-a-servers-threads.md) | security |
 | [A directory's snapshots are listed without read permission](snapshots-are-listed-without-read-permission.md) | security |
@@ -448,6 +465,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A `chmod` beside stores to a mapping stalled the file for 20 s](chmod-beside-stores-stalled-a-file.md) | hang or crash |
 | [A `chown` hung for 30 s beside another host's growing write](chown-hung-beside-a-growing-write.md) | hang |
 | [Closes, unlocks and truncates wait while their mount has no free descriptor](close-waits-for-a-free-descriptor.md) | hang |
+| [`SIGQUIT` and `SIGABRT` did not end a call that waited for the cluster](core-signals-did-not-end-a-wait.md) | hang or crash |
 | [One corrupt block and a power cut blocked a chain for ever](corrupt-block-and-power-cut-blocked-a-chain.md) | hang or crash |
 | [One corrupt block and a rejoin blocked a chunk for ever](corrupt-block-and-rejoin-blocked-a-chunk.md) | hang or crash |
 | [During an upgrade, one corrupt block hung a chunk's writes and the upgrade](corrupt-block-hung-writes-during-an-upgrade.md) | hang or crash |
@@ -560,6 +578,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A supervisor that was killed while it restarted a serving process ended the mount](supervisor-killed-in-a-restart-ended-the-mount.md) | crash |
 | [A table that is lost just after `catena abandon` is restored with the chains awaited again](abandon-returns-before-the-drives-know.md) | broken promise |
 | [`catena accept --path` says that nothing below a graft is in doubt](accept-misreads-a-path-below-a-graft.md) | broken promise |
+| [The rename of an accepted file gives `EIO` although its missing bytes have returned](accepted-file-is-refused-after-its-bytes-return.md) | broken promise |
 | [An asynchronous overwrite gives `EINTR` after a remount](asynchronous-overwrite-is-refused-after-a-remount.md) | broken promise |
 | [A backup replaces the symbolic link or FIFO that it is sent to](backup-replaces-a-link.md) | broken promise |
 | [A bad sector ended a drive's log, and the server said nothing](bad-sector-ended-the-log-in-silence.md) | broken promise |
@@ -580,6 +599,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drive with a damaged index could be reported as failed](damaged-index-was-reported-as-failed.md) | other |
 | [A dead appender made a log's writers wait for the drives for an hour](dead-appender-slowed-a-log-for-an-hour.md) | broken promise |
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |
+| [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A shared log gave `EBUSY` after one of its writers had died](dead-hosts-log-gives-ebusy.md) | broken promise |
 | [A dead host's slices keep their room](dead-hosts-slices-keep-their-room.md) | broken promise |
 | [A direct append through io_uring was refused if its process also used `io_submit`](direct-ring-append-was-refused.md) | broken promise |
@@ -607,7 +627,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Hedged writes took the room of a preallocation](hedges-took-promised-room.md) | broken promise |
 | [A chain dropped its heirs before the spare had its copy](heirs-were-dropped-before-a-spare-had-its-copy.md) | broken promise |
 | [A hidden caller's second truncate within a second failed](hidden-caller-cannot-truncate-twice.md) | broken promise |
-| [A host that keeps failing held up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
+| [A shared lock from before an upgrade counts as exclusive](inherited-shared-lock-counts-as-exclusive.md) | broken promise |
 | [After a crash, a snapshot's open file could not be opened again](inherited-view-cannot-be-opened-again.md) | broken promise |
 | [A joiner that restarted forgot a block that it knew to be lost](joiner-forgot-a-lost-edge-block.md) | broken promise |
 | [A joiner gave up when a write met a slow background copy](joiner-gave-up-for-a-background-copy.md) | broken promise |
@@ -615,6 +635,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The last drop of mapped pages made an upgrade stop all calls for a second](last-drop-stalls-an-upgrade.md) | broken promise |
 | [Another host's `ls -l` made a cut-off host's LMDB readers fail](listing-failed-a-cut-off-hosts-lmdb.md) | broken promise |
 | [Before Linux 6.18, a pause ends a job's log although it has lost nothing](log-fails-for-good-on-an-unbuffered-mount.md) | broken promise |
+| [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |
 | [An outage of meta for over 30 s made `stat` and reads give `ESTALE`](long-outage-gives-estale.md) | broken promise |
 | [The loss of one of three racks stalls calls for 5 s, not 3](loss-of-one-rack-stalls-five-seconds.md) | broken promise |
 | [A lost block failed the writes around it](lost-block-failed-the-writes-around-it.md) | broken promise |
@@ -654,6 +675,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: every read to the end of a file asked the kernel for the process's mappings](python-whole-reads-listed-the-mappings.md) | other |
 | [At the quota, a file that had been in a snapshot could not be overwritten or shortened](quota-refuses-overwrites-after-a-snapshot.md) | broken promise |
 | [Races took a long search for a call that hangs](races-took-a-long-search-for-a-hang.md) | broken promise |
+| [The races took two documented errors for violations](races-took-documented-errors-for-violations.md) | faulty test |
 | [A lock that another thread had unlocked gave `EIO` at the next failover](racing-lock-and-unlock-gave-eio-at-a-failover.md) | broken promise |
 | [With thousands of volumes, evicting a rack took far too long](rack-loss-was-evicted-slowly-under-many-volumes.md) | broken promise |
 | [The mount took a wait for its own memory map for a wait for a page](raise-was-given-up-for-a-memory-lock.md) | broken promise |
@@ -668,7 +690,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`catena restore volume` can restore a volume into a store that is not its own](restore-of-a-volume-uses-the-default-store.md) | broken promise |
 | [A restore did not list files that were already in doubt](restore-omitted-files-already-in-doubt.md) | broken promise |
 | [A drive that has been resynced still counts as an old copy](resynced-drive-still-counts-as-an-old-copy.md) | broken promise |
-| [An ordinary append through io_uring was refused](ring-append-was-refused.md) | broken promise |
 | [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
 | [A schedule deletes a snapshot after `--stop` has returned](schedule-deletes-a-snapshot-after-it-is-stopped.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's pending appends](schedule-drops-a-cut-off-hosts-appends.md) | broken promise |
@@ -681,6 +702,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
 | [A slow `open` with `O_CREAT` gave `EIO` on a healthy host](slow-create-gives-eio-beside-a-rename.md) | broken promise |
 | [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |
+| [A small append beside other writers was lost with its host, if it followed that host's unfinished large one](small-append-was-lost-behind-a-large-one.md) | broken promise |
 | [A snapshot of many truncated files held up the whole volume's appends](snapshot-of-truncated-files-stalls-the-volume.md) | broken promise |
 | [A snapshot takes a volume so far past its limit on records that writes fail](snapshot-takes-a-volume-past-its-records.md) | broken promise |
 | [A split read can end early when the mount's process is replaced](split-read-ends-early-at-a-takeover.md) | broken promise |

@@ -9,7 +9,7 @@ and nothing was logged.
 
 **Cause.** There is no limit on control connections. The server then cannot open the new `server.pem`, and drops the error.
 
-**Fix.** Clients' control connections may take seven eighths of a server's descriptors, or one eighth on a storage server. Limited credentials may take
+**Fix.** Clients' control connections may take three quarters of a server's descriptors, or one eighth on a storage server. Limited credentials may take
 three quarters of that, and one file as many as are still free. Further connections are refused with a reason. The lanes of limited credentials that have
 a thread are bounded by the descriptors too. A failure to read the credentials file is logged.
 

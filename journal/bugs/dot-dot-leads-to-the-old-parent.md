@@ -1,6 +1,6 @@
 # After another host moves a directory, `..` leads to its old parent
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** kernel limit. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A process worked in a directory that another host moved. `getcwd` gave the old path, and `unlink("../state")` removed a file in the
 old parent.
@@ -21,7 +21,7 @@ does that under `inode_lock_nested(parent, I_MUTEX_PARENT)`, which a call that w
 **Cost.** One lookup, usually cached, each time a directory's `ctime` has changed. After a move, the new parent is listed to find the name. If a rename has used the new path first,
 `getcwd` in the old node gives `ENOENT`.
 
-**Still open.** The mount does hear of the move, as the recall of its lease on the directory. It could then look the new path up by itself, which would leave `getcwd` wrong for milliseconds and not without limit.
+**Not built.** The mount hears of the move if it has a lease on the directory, and could then look the new path up by itself. That would only shorten the time for which `getcwd` is wrong.
 
-**Test.** `test_getcwd_follows_another_hosts_move_of_the_directory` in `testing/regressions/test_kernels_own_answers.py` is expected to fail.
-`test_a_moved_working_directory_never_shows_its_old_place` and its neighbours in `testing/regressions/test_stale_kernel_state.py`.
+**Test.** `test_a_moved_working_directory_never_shows_its_old_place` and its neighbours in `testing/regressions/test_stale_kernel_state.py`.
+`test_getcwd_follows_another_hosts_move_once_the_directory_is_used` in `testing/regressions/test_kernels_own_answers.py` pins the kernel's part.

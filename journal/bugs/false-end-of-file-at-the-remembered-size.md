@@ -1,6 +1,6 @@
 # `copy_file_range`, `sendfile` and asynchronous reads report a false end of file
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** kernel limit. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** Another host extended an open file and synced it. These calls, and `splice`, stopped at the old size until the next
 `stat` or `open`, and a load there gave `SIGBUS`.
@@ -18,9 +18,12 @@ Hosts that open one checkpoint with `O_RDWR` and extend it follow each other, so
 
 **A host that is cut off** [inflates](../settled-sizes.md) those sizes before its lease ends. Every read then reaches the mount, and waits. A `stat` or a truncate can no longer undo a raise.
 
-**What is left.** If the serving process is frozen, or keeps crashing, for longer than its lease, nothing inflates the size. The kernel then ends these calls at the old size with no request:
-`if ((iov_iter_rw(iter) == READ) && (offset >= i_size)) return 0;` in `fuse_direct_IO` (`fs/fuse/file.c`).
-The supervisor still runs, and could inflate the size. That [is not built](../settled-sizes.md#options). Only a mount whose supervisor is frozen too can do nothing.
+**If the serving process is frozen, or keeps crashing,** [the supervisor inflates them](../inflating-from-the-supervisor.md). A mount that release 0.3.0 began has a supervisor that does not, until it is unmounted.
+
+**What is left to the kernel.** If the supervisor is frozen too, nothing runs that could inflate the size. The kernel then ends these calls at the old size with no request:
+`if ((iov_iter_rw(iter) == READ) && (offset >= i_size)) return 0;` in `fuse_direct_IO` (`fs/fuse/file.c`). Other hosts cannot tell such a host from a dead one, so they cannot wait for it.
+A file's inflation also waits for the last thread that sought its end, changed its attributes or read its last page, for as long as that thread gets no core. The kernel acts on such an answer only when its caller runs, and the inflation must come after that.
 
 **Test.** `test_reading_reaches_the_bytes_that_another_host_has_added` and the tests after it in `testing/regressions/test_stale_kernel_state.py`, and `test_calls_at_the_old_end_wait_until_a_cut_off_host_is_back` in
-`testing/regressions/test_remembered_size.py`. `test_a_frozen_serving_process_causes_no_false_end_of_file` there is expected to fail, and the test after it pins the kernel's part.
+`testing/regressions/test_remembered_size.py`. `test_a_frozen_serving_process_causes_no_false_end_of_file` there and `testing/regressions/test_sizes_without_a_serving_process.py` cover the supervisor.
+`test_a_frozen_mounts_kernel_ends_an_asynchronous_read_at_the_old_size` pins the kernel's part.

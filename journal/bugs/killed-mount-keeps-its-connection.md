@@ -19,7 +19,7 @@ probably because the fault had sent another read, which nobody received. The ker
 **Cost.** One more process for each mount. It looks at two files five times a second, and looks through all processes when the one that it watches has ended.
 
 **What remains.** Killing a whole container or systemd service kills the guard too. The calls then wait until the next `catena mount` that can see the dead process, or until `umount -f`, which ends them even if it reports
-that the mount is busy. Before Linux 6.16, `/proc` does not name a descriptor's connection, and only `umount -f` helps.
+that the mount is busy. Before Linux 6.16, `/proc` does not name a descriptor's connection. The guard goes by the file of request slots there, but the next `catena mount` cannot help.
 
 **Test.** `test_calls_end_when_a_whole_mount_is_killed_while_it_raises_a_size` and the test after it in `testing/regressions/test_mount_hangs.py`.
 `test_calls_end_when_a_mount_is_killed_with_its_guard` there is expected to fail.

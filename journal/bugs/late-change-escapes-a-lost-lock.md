@@ -1,6 +1,6 @@
 # A few late changes can still follow a lock's next holder
 
-**Status:** partly fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
+**Status:** kernel limit. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** A lock was in one volume and the data in another, and the holder's host was cut off from the first volume alone. Its store replaced the next holder's write, and its `msync` succeeded.
 
@@ -12,9 +12,12 @@
 
 **Cost.** During an outage of the lock's volume, a holder's `msync` in another volume waits. So do other hosts' calls on a file to which it has unsent stores, until the holder reaches that volume again.
 
-**Still open.** A killed process's write can land over its successor's if it went through an io_uring's registered file, and the process had no descriptor on the mount. Its exit then sends no request that could wait. By reading, two more cases remain:
+**Limits.** Three cases remain.
 
-- A write that a holder had already sent to a shared file in another volume is not fenced. Keep a lock file in the volume of the files that it guards.
-- The kernel holds a killed process's asynchronous write back, because other processes fill all its places for background requests.
+- A killed process's write can land over its successor's if it went through an io_uring's registered file, and the process had no descriptor on the mount. Its exit sends no request that could wait.
+  An exit waits only for the ring's tracked requests (in Linux 6.12.124, `kernel/exit.c:901` and `io_uring/io_uring.c:3242`). On ext4 over a frozen drive, the killed process was reaped too, and its write landed afterwards.
+- A write that a holder had already sent to a shared file in another volume is not fenced, because that volume has not given up the host. The promise holds only if the lock is in the volume of the files that it guards.
+- By reading alone: the kernel can hold a killed process's asynchronous write back while other processes fill all its places for background requests (`flush_bg_queue` in `fs/fuse/dev.c`). The mount cannot wait for a request that it has not received.
 
-**Test.** `test_a_holders_stores_wait_while_its_lock_in_another_volume_is_in_doubt`, and `test_a_killed_processs_write_to_a_registered_file_does_not_land_late`, which is expected to fail, in `testing/regressions/test_lost_locks.py`.
+**Test.** `test_a_holders_stores_wait_while_its_lock_in_another_volume_is_in_doubt` in `testing/regressions/test_lost_locks.py`.
+`test_an_exit_does_not_wait_for_a_rings_write_to_a_registered_file` and `test_a_lock_that_is_lost_in_one_volume_fences_no_file_in_another` in `testing/regressions/test_limits_of_lost_hosts.py` pin the first two limits.

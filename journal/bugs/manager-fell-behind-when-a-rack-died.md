@@ -17,12 +17,12 @@ We first tried no queue at all, but one client's flood then made the manager los
 That was not enough for clients that share an address, as the fleet's do. On a starved machine they still gave up connecting after 30 s.
 So each address now has 17 queues, and the caller's port chooses one.
 
-**What remains.** Pages now come from [a copy of the table](../fleet-start.md), and other requests reach the planner in batches. But at full size, calls stall for up to 4 s when a rack dies,
-and for [16 to 22 s when the manager dies](../fleet-start.md#the-rest-of-the-run-is-worse), where 01a14f72 took under a second. Leaders also hand over with no fault. None of that has been traced.
+**What remains.** Pages now come from [a copy of the table](../fleet-start.md), and other requests reach the planner in batches. At first, calls then stalled for 22 s when the manager died. With [that fixed](../fleet-start.md#a-late-manager-was-given-more-work), one run at full size has passed.
+But with 1,000 servers of 24 drives [the manager still falls behind](../four-times-the-fleet.md) while 12,500 clients connect at once.
 
 **Cost.** A heartbeat can find one request of each queue ahead of it, and not one in all. One host's flood can take 17 queues.
 We compared one queue for each address with 17, on a busy machine. Under one host's flood of up to 128,000 requests in flight, the manager kept its term in 11 runs of 11 with either.
 A server's longest silence rose from 0.3 s to 0.6 s. With 200,000 or more in flight, it lost its term in three runs of five with one queue, and in two with 17,
 so [a client can still overload it](../../docs/security.md). No run changed a chain.
 
-**Test.** None for what remains, which needs `catena-test fleet` and an idle machine of 32 cores. For the queues, `a_request_that_finds_the_planner_at_work_queues_only_behind_its_own_hosts` in `crates/manager/src/tests.rs`.
+**Test.** None for what remains, which needs `catena-test crowd` from commit `3c45cc8b`, and an idle machine of 32 cores. For the queues, `a_request_that_finds_the_planner_at_work_queues_only_behind_its_own_hosts` in `crates/manager/src/tests.rs`.

@@ -1,6 +1,6 @@
 # A mapping can stay stale on a host whose mount is frozen or dead
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** kernel limit. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** Long after the host's lease had ended, and another host had overwritten and synced the file, a mapping still gave the old
 bytes.
@@ -24,10 +24,11 @@ Recalls wait until the truncate has returned and the drop has ended. Limits of 0
 So some process of the mount must run to stop it. Pages stay if the supervisor is frozen or killed too, and for a moment after a whole machine thaws.
 
 `invalidate_inode_pages2_range` in `mm/truncate.c` waits for each modified page in turn, and cannot skip one. While no process serves write-backs, the supervisor spends a thread on each,
-and stops at about a hundred. Pages behind those stay until the serving process runs again.
+and stops at about a hundred. It then [pauses](../paused-mappers.md) the users of the mapped files until a whole drop has succeeded, and does the same if its drop is slow.
+A handover whose last drop stops there is tried again under a pause.
 
-**Still open.** That limit of about a hundred pages is the mount's own. The supervisor could kill and replace a serving process that misses its deadline, or answer the write-backs itself.
+A modified page that the drop has reached cannot be loaded, but [`sendfile` can still take it](sendfile-takes-a-modified-page-of-a-frozen-mount.md).
 
-**Test.** `test_a_frozen_serving_process_leaves_no_old_page_behind_many_modified_ones` in `testing/regressions/test_stale_mappings.py` is expected to fail.
+**Test.** `test_a_frozen_serving_process_leaves_no_old_page_behind_many_modified_ones` in `testing/regressions/test_stale_mappings.py`, and most of `test_paused_mappers.py`.
 `test_a_mapping_does_not_outlive_its_hosts_lease` in `testing/regressions/test_stale_kernel_state.py`, and `test_a_mapping_is_current_while_hosts_with_modified_pages_truncate_the_file` in `test_store_order.py`.
-`test_a_mapping_gives_no_old_bytes_while_its_whole_mount_is_frozen` in `test_stale_mappings.py` shows the kernel's part, and is expected to fail too.
+`test_the_kernel_keeps_a_mapping_usable_while_its_whole_mount_is_frozen` in `test_stale_mappings.py` pins the kernel's part.

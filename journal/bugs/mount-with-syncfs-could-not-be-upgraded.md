@@ -10,4 +10,4 @@
 
 **Fix.** The field is back, and is true if the flag was given.
 
-**Test.** `the_messages_of_the_first_supervisor_are_still_understood_both_ways` in `crates/mount/src/supervisor/protocol.rs`.
+**Test.** `the_messages_of_an_older_supervisor_are_still_understood_both_ways` in `crates/mount/src/supervisor/protocol.rs`.

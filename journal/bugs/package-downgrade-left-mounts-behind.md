@@ -8,9 +8,6 @@
 
 **Cause.** The package that is being installed moves the mounts, and the previous release's `catena remount --all` does not find those of the type `fuseblk.catena`.
 
-**Fix.** This release's `prerm` keeps its program in `/usr/lib/catena`. If the program that replaces it has no `--syncfs`, `postrm` moves the mounts with the kept one, and then removes it.
-If a mount cannot be moved, the program stays, and a warning names the command to run.
+**Fix.** The package of 0.3.0 kept its program during a downgrade, and moved the mounts with it. That was needed only for a downgrade to 0.2.0, and [is deleted](../oldest-release.md).
 
-**Cost.** Such a downgrade moves the other mounts twice.
-
-**Test.** `test_a_downgrade_moves_the_mounts_that_the_older_release_cannot_find` in `testing/regressions/test_package_scripts.py`.
+**Test.** `test_the_previous_release_finds_this_releases_mounts_for_a_downgrade_of_the_package` in `testing/regressions/test_inherited_mounts.py`.

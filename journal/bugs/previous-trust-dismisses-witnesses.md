@@ -13,4 +13,4 @@ The operator's machine still had 0.2.0. After its `catena trust --accept-data-lo
 
 **Cost.** The previous release's `--drives-are-current` is refused there too, so the operator needs this release's command.
 
-**Test.** `test_the_previous_releases_trust_does_not_make_an_unchecked_store_lead` in `testing/regressions/test_two_releases.py`. It sends the old command's request, so that it needs no old binary.
+**Test.** `test_an_older_releases_trust_does_not_make_an_unchecked_store_lead` in `testing/regressions/test_two_releases.py`. It sends the old command's request, so that it needs no old binary.

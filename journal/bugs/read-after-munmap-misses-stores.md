@@ -1,6 +1,6 @@
 # Another host's read just after `munmap` can miss the stores
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** kernel limit. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A program stored to a mapping, called `munmap` without `msync` or `close`, and had another host read the file. The read gave the old bytes.
 The stores arrived a moment later. This needs a drop of the pages at that time, or a write-back that waits for over 2 s, and came with [the lease for pages](../leased-pages.md).
@@ -18,6 +18,15 @@ A truncate under modified pages gets ownership with its reply. That wait had a l
 If two hosts had stores at once, one's `munmap` returned before the other's drop had ended, and a *mapping* there still showed the old bytes. Neither can wait for the other's whole drop, which needs the answers.
 So each now leaves only its first write-back unanswered, which keeps `munmap` waiting, drops all its other pages, and tells meta. That write-back is answered when every such host has done so.
 
+That drop of the other pages stalls if the kernel writes none back. A truncate or a sync does that (`fuse_set_nowrite`) before it sends any request, and waits for the very write-back that is held.
+After 1 s the mount used to tell meta that the pages had gone, and any of them could then be stale. Now it says so only when no program can use them:
+
+| Whose drop stalls | What happens |
+|---|---|
+| One host's | It answers its write-back once the others have dropped their pages. They wait for its whole drop. |
+| Several hosts' | Each goes around its stalled pages, and drops the rest. |
+| Several hosts', each behind hundreds of modified pages | Each [pauses](../paused-mappers.md) the file's users until its drop has ended. |
+
 Before Linux 6.16, `munmap` does not wait for the answers at all (until commit `0c58a97f919c`). Another host read the old byte 15 times of 15 on 6.12, with no fault.
 On those kernels, the pages of a file that is open for writing are now read only under ownership, and a drop also waits for the write-backs that the kernel has queued.
 
@@ -28,13 +37,12 @@ A host that is cut off until its lease ends must drop its pages. Its stores arri
 Holding the first write-back, and going around it, was built and tried on Linux 7.3. `munmap` then waited.
 But `sendfile` takes a cached page without its lock, and gave the old bytes after another host's synced write. With 2,000 modified pages a load did too. So that was not kept.
 
-**What is left.** If another host has unsynced stores to the file too, each holds a write-back for the other. That host's `read` waits, but its held pages stay a moment longer.
-So do its other pages if its kernel writes none back for 1 s, as in a truncate (`fuse_set_nowrite`) or behind a full queue. `drop_pages_outside` then carries on, and `munmap` returns.
-That limit is the mount's own. Without it, a truncate that has sent no request could wait for the held write-back for ever.
+If two hosts have unsynced stores in *the same page*, one's write-back must be answered first. The other's page cannot be dropped until its own has been, so for that moment it lacks the first host's stores.
+A drop that waits for the page keeps loads from it, but `sendfile` takes no lock (`filemap_get_pages` in `mm/filemap.c`).
 
 **Cost.** One new request. Such a drop waits for the other hosts' drops, and for the lease of a dead reader to run out.
 Before Linux 6.16, hosts that open a file for writing and only read its mapping take turns.
 
-**Test.** `test_a_host_whose_write_backs_are_held_up_sees_anothers_stores_after_munmap` in `testing/regressions/test_held_up_hosts.py` is expected to fail, though not in every run.
-For the fix, `test_another_host_sees_the_stores_after_munmap` and the four tests after it, in `testing/regressions/test_mapped_stores.py`.
-`test_munmap_on_a_host_that_stays_cut_off_does_not_return_before_its_stores_can_be_read` there shows the kernel's part, and is expected to fail too.
+**Test.** `test_a_host_whose_write_backs_are_held_up_sees_anothers_stores_after_munmap` in `testing/regressions/test_held_up_hosts.py`, and `test_stalled_drops.py`, whose last test pins the page that cannot be dropped.
+`test_another_host_sees_the_stores_after_munmap` and the four tests after it, in `testing/regressions/test_mapped_stores.py`.
+`test_munmap_cannot_fail_on_a_host_that_stays_cut_off_and_the_stores_arrive_later` there pins the host that is cut off.

@@ -1,6 +1,6 @@
 # A `read` into a shared mapping can lose the bytes
 
-**Status:** partly fixed. **Kind:** lost data. **Area:** the kernel's cache.
+**Status:** kernel limit. **Kind:** lost data. **Area:** the kernel's cache.
 
 **How it showed.** `file.readinto(memmap[a:b])` returned the full count, `msync` succeeded, and the file had zeros. A `stat` of the target
 on the same host was enough.
@@ -52,6 +52,7 @@ It now compares the device too, and has no time limit. Both were found by readin
 
 Keeping takes up to 0.5 s at once, and a twentieth of the time after that. There are three such shares: for unchanged pages, for modified ones during the mount's own drop or a read whose buffer it cannot find, and for the rest.
 They were one at first, and on an overloaded machine a test then lost bytes in silence, probably because one slow open for modified pages had used it up.
+One slow write-back of an unchanged page now counts for at most an eighth of the burst, so that a busy host still keeps the pages after it.
 Within its share, an `msync` takes those 25 ms longer. Another host's read behind 64 MiB of stored zeros took 2.3 s in a test build, and one behind random bytes, which are not kept, 1.7 s.
 The file stays open for up to 1 s, or until a sync or a close. `F_SETLEASE` gives `EAGAIN` meanwhile, and `inotify` reports the open.
 
@@ -71,7 +72,7 @@ An attempt to report such a page still missed the loss in 6 of 15 forced runs, a
 
 **Test.** The `test_a_read_into_a_mapping_*` cases in `testing/regressions/test_mapped_stores.py`. The `*_is_not_lost_in_silence` tests there show the report, and
 `test_the_kernel_drops_the_pages_that_another_file_system_is_filling_at_a_second_mmap` pins the kernel's part.
-`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` covers the recall. Its asynchronous case may fail.
-`test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_a_crash` is expected to fail.
+`test_an_asynchronous_read_loses_its_bytes_if_its_pages_are_synced_and_then_dropped` pins it for the mount's own reads, and `test_a_crash_hides_the_loss_of_a_direct_read_of_another_file_system_into_a_mapping` pins a silent loss.
+`test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file` covers the recall.
 `test_a_lease_in_another_file_system_hides_no_loss_of_a_read` and `test_a_slow_search_for_leases_hides_no_loss_of_a_read` cover the look in `/proc/locks`.
 `test_stores_to_a_page_that_was_written_back_fail_no_sync` and the two tests of file leases check for harm.

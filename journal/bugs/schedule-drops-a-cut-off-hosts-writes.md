@@ -10,6 +10,6 @@
 
 **Fix.** A scheduled snapshot fails, and is retried, while an expired session may have unsynced writes in the tree. It was [later extended](schedule-took-a-cut-off-hosts-synced-files.md) to writers that had synced everything.
 
-**Cost.** A host that dies with unsynced writes can stop a tree's schedule for an hour, unless some call uses those files. The schedule's alert fires meanwhile.
+**Cost.** One dead host could then [stop a schedule for an hour](dead-host-stops-a-schedule.md). The snapshot now leaves that host's files out instead.
 
 **Test.** `test_a_schedule_leaves_a_cut_off_hosts_writes_alone` in `testing/regressions/test_write_guarantees.py`.

@@ -11,6 +11,6 @@ Stores that it had made to a mapping were dropped, and `msync` gave `EIO`. The p
 
 **Fix.** A scheduled snapshot fails, and is retried, while an expired session has any write lease in the tree.
 
-**Cost.** A host that dies while it has a write lease on any file in a tree stops that tree's schedule for an hour, or until a host is heard if none is left, unless some call uses those files. The schedule's alert fires meanwhile. A snapshot that a user asks for ends the wait.
+**Cost.** One dead host could then [stop a schedule for an hour](dead-host-stops-a-schedule.md). The snapshot now leaves that host's files out instead.
 
 **Test.** `test_a_schedule_leaves_a_cut_off_host_its_descriptors_and_stores` in `testing/regressions/test_write_guarantees.py`.

@@ -13,4 +13,7 @@
 **What remains.** A second `mmap`, or another host's write, does drop the page. Answering the read and failing the next sync would spare ordinary reads.
 But a read that is into the mapping would then lose bytes that a repetition now saves.
 
+A `syncfs` drops the page too, and so does a `sync` by any program on the host. The first test below has failed by chance. A `syncfs` during its stall made it fail in the one run that we tried, and it passed 12 times without one.
+No record of that chance failure was available, so this is a cause that fits, and is unproven.
+
 **Test.** `test_a_short_stalled_read_outlasts_an_msync_of_another_file` in `testing/regressions/test_mapped_stores.py`. The asynchronous case of `test_a_stalled_read_outlasts_the_drop_of_another_file` is expected to fail.

@@ -1,6 +1,6 @@
 # An asynchronous read can end inside a record that is appended after its submission
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A host submitted a read of 32 MiB on a log of 1,300,000 bytes. While the read waited for the storage servers, another host appended 16,000,000 bytes.
 
@@ -19,14 +19,12 @@ Without the append, or with requests of 1 MiB and no truncate, it gives 1,300,00
 - By default the kernel rounds the read up to 24 MiB, but a request holds 16 MiB. The second request meets the old end of the file at once, and the first is filled after the append.
 - A truncate on another host does not lower the kernel's size, so the old size is one that the file no longer has.
 
-**Fix.** A full request that has the remembered end of the file, or comes just before the one that has it, gathers the requests after it. If the file has grown past them all, the read ends at the remembered size.
+The model of the rounding was wrong too. It is a bit mask, so the default cuts are at 24, 32, 56 and 64 MiB, and not at multiples of 24.
 
-We also tried taking any full request near the remembered end for a part of a cut read. That covered larger files, but a tester showed that it gave a read of exactly 16 MiB new bytes with the old length, so we undid it.
+**Fix.** The mount no longer rebuilds the old length. It [refuses the read](../cut-reads.md) with `EAGAIN` if any filled part ends at or past a size that the kernel can have had at the submission.
 
-**Cost.** Those last requests are served in turn. Reads that are exactly 24 or 48 MiB long together look the same as a cut one, so they can meet [its faults](cut-read-mixes-new-bytes-with-an-old-length.md).
+We also tried taking any full request near the remembered end for a part of a cut read, and ending it at that size. A test showed that this gave a read of exactly 16 MiB new bytes with the old length.
 
-**Still open** after another host's truncate, and if the file ends 32 MiB or more past the read's start. By reading, it is also open if the kernel is still pinning the second part's buffer when the first is served.
-
-**Test.** `test_a_long_read_ends_between_records_although_the_log_outgrows_it` in `testing/regressions/test_long_cut_reads.py`. Its largest file is expected to fail.
-In `testing/regressions/test_costs_of_split_reads.py`, `test_an_asynchronous_read_gets_whole_records_after_a_truncate` is expected to fail.
-`test_a_long_asynchronous_read_ends_between_records` now passes, unless its buffer is slow to pin.
+**Test.** `test_a_read_that_was_cut_before_the_file_grew_is_refused_and_can_be_repeated` in `testing/regressions/test_cut_reads.py` forces it for three sizes, and
+`test_a_read_that_was_cut_at_a_size_from_before_a_truncate_is_refused` after a truncate.
+`test_a_long_read_ends_between_records_although_the_log_outgrows_it` in `test_long_cut_reads.py`, and `test_an_asynchronous_read_gets_whole_records_after_a_truncate` and `test_a_long_asynchronous_read_ends_between_records` in `test_costs_of_split_reads.py`, have the cases above.

@@ -14,6 +14,7 @@ The trim then records its own epoch in the chunk, so a restore takes it for a cu
 
 **Still open.** A restore still takes the trim for a cut since the backup. The trim could carry the epoch of its truncation, which meta does not store.
 Trimming within seconds, as meta does for an overfull volume, is simpler, but recalls the file's readers and leaves a short window.
+A simulation found one more case: a file is in doubt if meta is trimming it at the moment of the rollback.
 
 **Test.** `test_a_file_that_was_truncated_before_the_loss_is_not_in_doubt` in `testing/regressions/test_older_copies.py`. `test_an_append_after_a_backup_costs_a_file_that_was_truncated_before_it_nothing` in `test_restores.py` is expected to fail.
 A fix should also remove `untrimmed` from `test_random_restores.py`.

@@ -170,7 +170,10 @@ class Client:
             handle.close()
 
     def create_snapshot(self, path: Path, name: str) -> None:
-        """Freezes a directory's tree, with every write that has returned. Needs its owner, or root."""
+        """Freezes a directory's tree, with every write that has returned. Needs its owner, or root.
+
+        If a file in it lacks writes that a host had dropped, the snapshot stays, and this raises `EIO`.
+        """
         self._session().create_snapshot(plain(path), name)
 
     def delete_snapshot(self, path: Path, name: str) -> None:

@@ -476,17 +476,29 @@ class CatenaFileSystem(AbstractFileSystem):
         if not isinstance(paths, list):
             raise TypeError("paths must be a list")
         starts, ends = (each if isinstance(each, list) else [each] * len(paths) for each in (starts, ends))
+
+        # Older versions of fsspec's own `cat_ranges` drop the options, and so would give compressed bytes.
+        def read_alone(path: Path, start: int | None, end: int | None) -> bytes | Exception:
+            try:
+                return self.cat_file(path, start, end, **options)
+            except Exception as error:
+                if on_error != "return":
+                    raise
+                return error
+
+        ranges = list(zip(paths, starts, ends, strict=True))
         if options.get("compression") is not None:
-            return list(super().cat_ranges(paths, starts, ends, on_error=on_error, **options))
+            return [read_alone(*each) for each in ranges]
         files: dict[Path, File] = {}
         try:
             files.update((path, self.client.open(path)) for path in set(paths))
-            wanted = zip(map(files.__getitem__, paths), map(_as_int, starts), map(_as_int, ends), strict=True)
-            return self._read_slices(list(wanted))
+            return self._read_slices(
+                [(files[path], _as_int(start), _as_int(end)) for path, start, end in ranges]
+            )
         except OSError:
             if on_error != "return":
                 raise
-            return list(super().cat_ranges(paths, starts, ends, on_error=on_error))
+            return [read_alone(*each) for each in ranges]
         finally:
             for file in files.values():
                 file.close()
@@ -516,6 +528,7 @@ class CatenaFileSystem(AbstractFileSystem):
     ) -> Any:
         """As fsspec's, but `close` and a commit reach every layer of a file that is being written."""
         if "r" in mode:
+            options.pop("cache_type", None)
             return super().open(path, mode, block_size, cache_options, compression, **options)
         path = self._strip_protocol(path)
         compression = get_compression(path, compression)
@@ -544,8 +557,8 @@ class CatenaFileSystem(AbstractFileSystem):
     def _open(
         self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any
     ) -> File | CacheableFile:
-        # This is how `blockcache::` opens a file.
-        if mode == "rb" and options.get("cache_type") == "none" and "size" in options:
+        # `blockcache::` bypasses `open`, and names a cache that it will replace.
+        if mode == "rb" and "cache_type" in options:
             return CacheableFile(self, self.client.open(path, mode), **options)
         if "r" in mode:
             return self.client.open(path, mode)

@@ -226,11 +226,9 @@ impl<'a> Paths<'a> {
     }
 
     pub fn create_snapshot(&self, path: &[u8], name: &[u8]) -> Result<()> {
-        self.backend.client()?.create_snapshot(
-            self.identity.requester(),
-            self.readable_directory(path)?,
-            name,
-        )
+        let (client, directory) = (self.backend.client()?, self.readable_directory(path)?);
+        client.create_snapshot(self.identity.requester(), directory, name)?;
+        client.check_snapshot(self.identity.requester(), directory, name)
     }
 
     pub fn delete_snapshot(&self, path: &[u8], name: &[u8]) -> Result<()> {

@@ -246,7 +246,7 @@ impl Session {
 
     /// The fields of each `Snapshot`.
     fn list_snapshots(&self, python: Python<'_>, path: OsString) -> PyResult<Vec<(OsString, f64, u64, u64)>> {
-        let fields = |SnapshotInfo { name, root, created, inodes }| {
+        let fields = |SnapshotInfo { name, root, created, inodes, .. }| {
             let created = created.seconds as f64 + f64::from(created.nanoseconds) / 1e9;
             (OsString::from_vec(name), created, inodes, root.0)
         };

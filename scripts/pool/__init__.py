@@ -1,1 +1,1 @@
-"""Builds everything, and then runs the tests side by side, each on cores of its own. See `scripts/test`."""
+"""Builds and runs the tests side by side, each on cores of its own. See `scripts/test`."""

@@ -30,8 +30,9 @@ class Result:
     job: Job
     has_passed: bool
     output: str
-    seconds: float
-    busy_cores: float
+    seconds: float = 0
+    cores: int = 0
+    busy_cores: float = 0
 
 
 def run(job: Job, cores: list[int]) -> Result:
@@ -56,7 +57,8 @@ def run(job: Job, cores: list[int]) -> Result:
             log.write(f"\nKilled after {TIME_LIMIT_SECONDS} s.\n")
         log.seek(0)
         seconds = time.monotonic() - began
-        return Result(job, has_passed, log.read(), seconds, (busy_seconds(cores) - busy_before) / seconds)
+        busy_cores = (busy_seconds(cores) - busy_before) / seconds
+        return Result(job, has_passed, log.read(), seconds, len(cores), busy_cores)
 
 
 def busy_seconds(cores: list[int]) -> float:

@@ -2,34 +2,43 @@
 
 import os
 import queue
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from .costs import Costs
 from .jobs import Job, Result, run
 
 
-def run_all(jobs: list[Job], costs: Costs) -> Iterator[Result]:
-    """Starts the longest job first, and yields each result as it comes. No job is run twice."""
-    free = sorted(os.sched_getaffinity(0))
-    all_cores = len(free)
-    waiting = sorted(jobs, key=lambda job: (costs.of(job).seconds, costs.of(job).cores))
-    running: dict[Future[Result], list[int]] = {}
-    ended: queue.Queue[Future[Result]] = queue.Queue()
-    with ThreadPoolExecutor(all_cores) as threads:
-        while waiting or running:
-            while waiting and len(free) >= (count := min(costs.of(waiting[-1]).cores, all_cores)):
-                cores, free = free[:count], free[count:]
-                future = threads.submit(run, waiting.pop(), cores)
-                running[future] = cores
-                future.add_done_callback(ended.put)
-            future = ended.get()
-            free = sorted(free + running.pop(future))
-            yield future.result()
+class Pool:
+    """Starts builds first, in the order given, and then the longest test. No job is run twice."""
 
+    def __init__(self, costs: Costs) -> None:
+        self.costs = costs
+        self.waiting: list[Job] = []
 
-def run_together(jobs: list[Job]) -> Iterator[Result]:
-    """For builds, which keep no time: all at once, on all the cores."""
-    cores = sorted(os.sched_getaffinity(0))
-    with ThreadPoolExecutor(len(jobs)) as threads:
-        yield from threads.map(lambda job: run(job, cores), jobs)
+    def add(self, jobs: Iterable[Job]) -> None:
+        """May be called while `results` is being read."""
+        self.waiting = sorted([*self.waiting, *jobs], key=self.rank)
+
+    def rank(self, job: Job) -> tuple[int, ...]:
+        cost = self.costs.of(job)
+        return (0,) if job.suite == "build" else (1, -cost.seconds, -cost.cores)
+
+    def results(self) -> Iterator[Result]:
+        free = sorted(os.sched_getaffinity(0))
+        all_cores = len(free)
+        running: dict[Future[Result], tuple[Job, list[int]]] = {}
+        ended: queue.Queue[Future[Result]] = queue.Queue()
+        with ThreadPoolExecutor(all_cores) as threads:
+            while self.waiting or running:
+                while self.waiting and len(free) >= (
+                    count := min(self.costs.of(self.waiting[0]).cores, all_cores)
+                ):
+                    job, cores, free = self.waiting.pop(0), free[:count], free[count:]
+                    future = threads.submit(run, job, cores)
+                    running[future] = job, cores
+                    future.add_done_callback(ended.put)
+                job, cores = running.pop(future := ended.get())
+                free = sorted(free + cores)
+                error = future.exception()
+                yield Result(job, False, f"It could not be run: {error!r}") if error else future.result()

@@ -1,5 +1,7 @@
 """Runs each test that takes the `lab` fixture in a sandbox of its own. See README.md."""
 
+import os
+import random
 import shutil
 import tempfile
 from pathlib import Path
@@ -9,6 +11,10 @@ from harness import Lab, sandbox
 
 DEFAULT_TIME_LIMIT_SECONDS = 240
 LOG_LINES = 15
+SEED = os.environ.get("CATENA_SEED", "1")
+
+if (previous := sandbox.REPOSITORY / "target/previous/catena").exists():
+    os.environ.setdefault("CATENA_PREVIOUS_BINARY", str(previous))
 
 
 @pytest.fixture
@@ -36,6 +42,8 @@ def pytest_pyfunc_call(pyfuncitem):
     seconds = limit.args[0] if limit else DEFAULT_TIME_LIMIT_SECONDS
 
     def run() -> None:
+        print(f"CATENA_SEED={SEED}", flush=True)
+        random.seed(f"{SEED} {pyfuncitem.name}")
         if pyfuncitem.get_closest_marker("skip_silent_witnesses"):
             lab.options.append("--flag=meta=--unsafe-skip-silent-witnesses")
         pyfuncitem.obj(**arguments)

@@ -33,7 +33,7 @@ def lose_an_append(lab: Lab, kept: bytes) -> None:
 
     lose(lab, append)
     assert lab.becomes_healthy()
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     wait_until(lambda: not has_doubts(lab), "no file is in doubt")
 
 
@@ -45,7 +45,8 @@ def test_a_closed_file_that_lacks_bytes_is_not_published_silently(lab: Lab, kept
     expect(is_io_error(outcome), f"the rename gives {summary(outcome)}")
     outcome = attempt(os.fsync, os.open(draft, os.O_RDONLY))
     expect(is_io_error(outcome), f"the sync gives {summary(outcome)}")
-    draft.rename(lab.path(1, "damaged"))
+    outcome = attempt(draft.rename, lab.path(1, "checkpoint"))
+    expect(is_io_error(outcome), f"after the sync, the rename gives {summary(outcome)}")
     lab.path(1, "filler/1").rename(lab.path(1, "intact"))
 
 
@@ -90,7 +91,7 @@ def test_accept_follows_a_path_through_a_graft(lab: Lab, path: str) -> None:
         write_file(lab.path(0, name), OLD)
     lose(lab, lambda: [write_file(lab.path(0, name), NEW, 0) for name in names])
     assert lab.becomes_healthy()
-    accepted = lab.admin("accept", "--path", path, check=False)
+    accepted = lab.admin("accept", "--path", path, "--accept-zeros", check=False)
     expect(accepted.status == 0, f"accept says {accepted.stderr!r}")
     expect_contents(lab.path(1, "volume-1/file"), OLD)
     expect(("/file" in listed(lab, "in_doubt")) == (path != "/"), "the path covers the wrong files")

@@ -18,7 +18,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     read_file,
     wait_until,
@@ -51,7 +50,6 @@ def test_a_copy_is_made_once_although_its_target_gets_a_page(lab: Lab, mode: int
     assert read_file(there, 5, length) == b"c" * (length - 5) + bytes(5)
 
 
-@known_issue("kernel-discards-a-store-after-a-copy-or-a-punch", sometimes=True)
 @pytest.mark.parametrize("call", ["copy", "punch"])
 def test_a_store_just_after_a_copy_or_a_punch_is_kept(lab: Lab, call: str) -> None:
     def spin() -> None:

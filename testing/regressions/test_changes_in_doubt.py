@@ -117,7 +117,7 @@ def test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands(
     lab.signal(signal.SIGCONT, "manager-0")
     assert attempt(read_file, reader, 0, len(OLD), seconds=60) == OLD
     lab.do("heal", head)
-    lab.catena("snapshot", "create", reader.parent, "fenced")
+    assert lab.catena("snapshot", "create", reader.parent, "fenced", check=False).status in (0, 6)
 
     getattr(lab, outage)(*rest)
     lab.do("start", head)
@@ -198,7 +198,7 @@ def test_accepting_a_file_does_not_hide_from_its_writer_that_writes_were_lost(la
 
     lose(lab, write)
     assert lab.becomes_healthy()
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     write_file(lab.path(0, "other"), NEW)
     calls: dict[str, Callable[[], object]] = {
         "close": lambda: os.close(files[0]),

@@ -547,7 +547,7 @@ def test_a_repair_takes_no_block_of_a_write_that_the_chain_went_on_without(lab):
 
     def trust():
         lab.admin("trust", "--drives-are-current", check=False)
-        lab.admin("accept", "--all", check=False)
+        lab.admin("accept", "--all", "--accept-zeros", check=False)
         return attempt(write_file, lab.path(0, "file"), os.urandom(2 * BLOCK), 6 * BLOCK, seconds=2) is None
 
     wait_until(trust, "the chunk takes writes", 60)

@@ -4,6 +4,7 @@ import ctypes
 import mmap
 import os
 import signal
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -12,13 +13,14 @@ from harness import (
     Lab,
     checked,
     expect,
+    freeze,
     in_thread,
-    known_issue,
     libc,
     wait_until,
     write_file,
 )
 from harness.transfers import address
+from test_cut_reads import once_more_if_refused
 from test_split_calls import buffer_with_late_tail, up
 
 
@@ -49,6 +51,32 @@ def test_a_read_fills_only_the_buffers_that_it_was_given(lab: Lab, event: str) -
     )
 
 
+@pytest.mark.parametrize("event", ["crash", "remount"])
+def test_a_read_ignores_a_vector_that_was_altered_before_its_first_part(lab: Lab, event: str) -> None:
+    up(lab, length := 2 * MIB, mounts=3)
+    here, there, _ = lab.paths("file")
+    write_file(there, b"o" * length)
+    descriptor = os.open(here, os.O_RDONLY)
+    buffer, unrelated = buffer_with_late_tail(lab, length), mmap.mmap(-1, length)
+    vector = (ctypes.c_size_t * 2)(address(buffer), length)
+    freeze(lab.pid("mount-0"))
+    reading = in_thread(lambda: checked(libc.readv(descriptor, vector, 1)))
+    shown = Path(f"/proc/{reading.pid}/syscall")
+    wait_until(lambda: shown.read_text().split()[1:2] == [hex(descriptor)], "the read waits")
+    vector[0] = address(unrelated)
+    lab.signal(signal.SIGCONT, "mount-0")
+    wait_until(lambda: buffer[0] == ord("o"), "the first part has been served")
+    if event == "crash":
+        lab.crash("mount-0")
+    else:
+        lab.catena("remount", here.parent)
+    write_file(there, b"n" * length, 0)
+    lab.signal(signal.SIGCONT, "mount-2")
+    count = reading.result(60)
+    expect(unrelated[:] == bytes(length), f"another buffer now begins with {unrelated[:4]!r}")
+    expect(buffer[:count] == b"o" * MIB, f"the read gives {count} bytes, and not just its first part")
+
+
 def expect_whole_records(lab: Lab, first_size: int) -> None:
     """The read is submitted, and then waits for the storage servers while another host appends a record.
 
@@ -61,20 +89,19 @@ def expect_whole_records(lab: Lab, first_size: int) -> None:
         os.truncate(there, size)
     for server in lab.servers():
         lab.do("cut", "mount-0", "--from", server)
-    reading = in_thread(lambda: AsyncIo.read(descriptor, 32 * MIB, 0).wait()).settle(0.2)
+    reading = in_thread(once_more_if_refused, lambda: AsyncIo.read(descriptor, 32 * MIB, 0).wait())
+    reading.settle(0.2)
     write_file(there, record, size)
     lab.do("heal", "mount-0")
     outcome = reading.outcome(60)
     expect(outcome in (size, size + len(record)), f"the read gives {outcome!r}")
 
 
-@known_issue("submitted-read-ends-inside-a-record", sometimes=True)
 def test_a_long_asynchronous_read_ends_between_records(lab: Lab) -> None:
     lab.up()
     expect_whole_records(lab, 0)
 
 
-@known_issue("submitted-read-ends-inside-a-record", sometimes=True)
 @pytest.mark.parametrize("first_size", [3 * MIB, 2_700_000], ids=["wrong length", "refused"])
 def test_an_asynchronous_read_gets_whole_records_after_a_truncate(lab: Lab, first_size: int) -> None:
     up(lab, 8 * MIB)

@@ -25,7 +25,6 @@ def expect_no_hang(calls: list[Callable[[], object]], seconds: float) -> None:
     """Repeats each call in a process of its own."""
 
     def repeat(call: Callable[[], object]) -> int:
-        random.seed()
         count = 0
         while time.monotonic() < ends_at:
             call()

@@ -121,7 +121,7 @@ def test_accepting_a_restored_copy_leaves_its_original_in_doubt(lab: Lab, copied
 
     lose(lab, overwrite_and_copy)
     assert is_io_error(attempt(read_file, lab.path(1, "corpus/file"), CHUNK))
-    lab.admin("accept", "--path", "/scratch", check=False)
+    lab.admin("accept", "--path", "/scratch", "--accept-zeros", check=False)
     expect_error(lab.path(1, "corpus/file"), CHUNK)
 
 

@@ -78,7 +78,7 @@ def test_fsck_names_a_snapshots_file_that_has_lost_its_end(lab: Lab) -> None:
 
     lose(lab, append_and_remove)
     assert lab.becomes_healthy()
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     assert is_io_error(attempt(read_file, lab.path(1, kept)))
     report = lab.admin("fsck", "--data", check=False)
     expect(report.status != 0 and kept in report.stdout, f"fsck says: {report.stdout}")

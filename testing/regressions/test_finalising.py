@@ -3,7 +3,6 @@
 import fcntl
 import os
 
-import pytest
 from harness import (
     PAGE,
     Lab,
@@ -21,14 +20,10 @@ from test_published_stores import UPDATER, USERS, lock_byte
 
 DATA_LOST = 6
 
-pytestmark = pytest.mark.skipif(
-    "CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release"
-)
-
 
 def start_unfinalised(lab: Lab) -> None:
     """Starts a cluster of the previous release, and moves every node to this one."""
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    new = lab.use_previous_release()
     lab.up()
     lab.binary = new
     for node in "manager-0", "meta-0", *lab.servers(), "mount-0", "mount-1":
@@ -74,7 +69,7 @@ def test_the_status_reports_a_file_that_a_restore_lost_before_finalising(lab: La
     lab.do("start", "meta-0")
     wait_until(lambda: lab.admin("restore finish", check=False).status == 0, "the restore is finished", 60)
     finalise(lab)
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     assert is_eio(attempt(read_file, lab.path(1, "file")))
     wait_until(lambda: "doubt" not in lab.admin("status", check=False).stdout, "no file is in doubt")
     is_reported = eventually(lambda: lab.admin("status", check=False).status == DATA_LOST, 20)

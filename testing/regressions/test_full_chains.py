@@ -1,13 +1,11 @@
 """A buffered write to a chunk on a full chain is kept, if another chain has room."""
 
-import contextlib
 import itertools
 import os
 import time
 
 import pytest
 from harness import MIB, Lab, attempt, expect, read_file, summary, wait_until
-from harness.verdicts import BrokenPromise
 from test_full_cluster import expect_clean_close, free_bytes, piece
 from test_restores import back_up, restore
 
@@ -64,15 +62,11 @@ def test_a_backup_keeps_a_chunk_that_has_since_left_a_full_chain(lab: Lab) -> No
     expect_whole_backup(lab)
 
 
-@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
 def test_the_previous_releases_backup_outlasts_a_write_to_a_full_chain(lab: Lab) -> None:
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    new = lab.use_previous_release()
     file = begin_chunk(lab, "--etcd", mounts_binary=str(new))
     back_up(lab)
-    with contextlib.suppress(BrokenPromise):  # At that release's format level, the write is dropped.
-        finish_chunk_on_a_full_chain(lab, file, "storage-0")
-    for drive in range(2):
-        lab.do("drive-fault", "storage-0", "--drive", drive)
+    finish_chunk_on_a_full_chain(lab, file, "storage-0")
     expect_whole_backup(lab)
 
 

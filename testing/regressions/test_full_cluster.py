@@ -320,9 +320,8 @@ def test_a_mapping_can_fill_most_of_the_free_space(lab: Lab) -> None:
     expect_stream(lab.path(1, "file"), MIB, 100)
 
 
-@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
 def test_the_previous_releases_mounts_write_throughout_an_upgrade_and_then_lose_nothing(lab: Lab) -> None:
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    new = lab.use_previous_release()
     lab.up("--drive-gib=1", "--etcd", servers=1)
     servers = [
         path.name for path in (lab.directory / "pid").iterdir() if path.name.startswith(("meta", "manager"))

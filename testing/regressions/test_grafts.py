@@ -52,9 +52,8 @@ def test_a_second_graft_of_a_volume_does_not_move_its_working_directories(lab: L
     expect((found := attempt(read_file, "../settings")) == b"top", f"../settings reads {found!r}")
 
 
-@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
 def test_a_volume_is_grafted_once_under_the_previous_releases_meta(lab: Lab) -> None:
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    new = lab.use_previous_release()
     lab.up(mounts=0)
     spawn_meta(lab, 1)
     for path, is_allowed in ("/first", True), ("/second", False):

@@ -40,7 +40,6 @@ def test_a_write_beside_another_writer_is_durable_just_after_a_failover(lab: Lab
     expect(found == NEW, f"the write had returned, and the file reads {found!r}")
 
 
-@known_issue("read-after-munmap-misses-stores", sometimes=True)
 def test_a_host_whose_write_backs_are_held_up_sees_anothers_stores_after_munmap(lab: Lab) -> None:
     skip_before_linux_6_16()
     lab.up(mounts=3)

@@ -6,20 +6,23 @@ import fcntl
 import os
 import resource
 import signal
+import time
 from collections.abc import Callable
 
+import pytest
 from harness import (
     Lab,
+    attempt,
     checked,
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     read_file,
     wait_until,
     write_file,
 )
+from harness.lab import freeze
 from harness.reads import remembered_size
 
 INFLATED_SIZE = 1 << 62
@@ -73,11 +76,11 @@ def test_appends_on_a_cut_off_host_get_the_true_size(lab: Lab) -> None:
     assert {read_file(lab.path(1, name)) for name in logs} == {b"oldnew"}
 
 
-@known_issue("append-took-the-inflated-size")
-def test_an_append_behind_a_truncate_that_fails_gets_the_true_size(lab: Lab) -> None:
+@pytest.mark.parametrize("flags", [0, os.O_APPEND | os.O_SYNC])
+def test_an_append_behind_a_truncate_that_fails_hears_that_its_file_was_lost(lab: Lab, flags: int) -> None:
     lab.up()
     heal, stale = healer(lab), open_log(lab, "log")
-    log = os.open(lab.path(0, "log"), os.O_RDWR)
+    log = os.open(lab.path(0, "log"), os.O_RDWR | flags)
     lab.do("cut", "mount-0")
     truncate = in_thread(os.ftruncate, stale, 1).settle()
     call = in_thread(append, log).settle()
@@ -85,7 +88,28 @@ def test_an_append_behind_a_truncate_that_fails_gets_the_true_size(lab: Lab) -> 
     wait_until(lambda: remembered_size(log) >= INFLATED_SIZE, "the size is inflated")
     heal()
     assert isinstance(truncate.outcome(60), OSError), "the descriptor's write was not dropped"
-    expect((outcome := call.outcome(60)) == 6, f"the append gives {outcome!r}")
+    outcome = call.outcome(60)
+    expect(getattr(outcome, "errno", None) == errno.EIO, f"the append gives {outcome!r}")
+    expect(read_file(lab.path(1, "log")) == b"old", "the failed append has changed the file")
+    expect(os.lseek(log, 0, os.SEEK_CUR) == 0, "the failed append has set the position")
+
+
+def test_an_append_behind_a_truncate_that_a_crash_fails_is_refused_once(lab: Lab) -> None:
+    """A kernel limit: it ignores the size in other replies during a truncate, and an error carries none."""
+    lab.up()
+    heal, log = healer(lab), open_log(lab, "log", os.O_SYNC)
+    lab.do("cut", "mount-0")
+    truncate = in_thread(os.ftruncate, log, 1).settle()
+    call = in_thread(append, log).settle()
+    wait_until(lambda: remembered_size(log) >= INFLATED_SIZE, "the size is inflated")
+    lab.signal(signal.SIGKILL, "mount-0")
+    heal()
+    assert isinstance(truncate.outcome(60), OSError), "the crash has not failed the truncate"
+    outcome = call.outcome(60)
+    expect(getattr(outcome, "errno", None) == errno.EINTR, f"the append gives {outcome!r}")
+    expect(read_file(lab.path(1, "log")) == b"old", "the refused append has changed the file")
+    expect((outcome := attempt(append, log)) == 6, f"its repetition gives {outcome!r}")
+    assert read_file(lab.path(1, "log")) == b"oldnew"
 
 
 def append_behind_a_killed_call(lab: Lab, prepare: Callable[[], None]) -> tuple[int, object]:
@@ -132,10 +156,10 @@ def test_a_mount_that_holds_inode_locks_can_be_stopped(lab: Lab) -> None:
     wait_until(lambda: not lab.is_running("mount-0"), "the mount has stopped")
 
 
-@known_issue("append-took-the-inflated-size")
 def test_an_append_does_not_exceed_the_size_limit_when_the_serving_process_crashes(lab: Lab) -> None:
     lab.up()
     heal, log = healer(lab), open_log(lab, "log")
+    os.fsync(log)  # Or else the crash would drop that write, and the append would rightly give EIO.
     lab.do("cut", "mount-0")
     wait_until(lambda: remembered_size(log) >= INFLATED_SIZE, "the size is inflated")
     limit_file_sizes()
@@ -144,3 +168,30 @@ def test_an_append_does_not_exceed_the_size_limit_when_the_serving_process_crash
     call.has_ended(10)
     heal()
     expect((outcome := call.outcome(60)) == 6, f"the append gives {outcome}")
+
+
+def test_no_append_is_refused_when_a_frozen_host_comes_back(lab: Lab) -> None:
+    """The size is inflated and lowered again within moments, while the next append is already waiting."""
+
+    def keep_appending(log: int, pause: float) -> set[int]:
+        errors = set()
+        while time.monotonic() < end[0]:
+            if libc.write(log, b"new", 3) < 0:
+                errors.add(ctypes.get_errno())
+            time.sleep(pause)
+        return errors
+
+    lab.up()
+    names, end = [f"log-{number}" for number in range(24)], [float("inf")]
+    logs = [open_log(lab, name, os.O_APPEND | os.O_SYNC) for name in names]
+    theirs = [os.open(lab.path(1, name), os.O_WRONLY | os.O_APPEND) for name in names]
+    loops = [in_thread(keep_appending, log, 0.01 * number) for number, log in enumerate(logs * 2)]
+    processes = lab.supervisor("mount-0"), lab.pid("mount-0")
+    freeze(*processes)
+    for write in [in_thread(os.write, log, b"new") for log in theirs]:
+        write.result()
+    for process in processes:
+        os.kill(process, signal.SIGCONT)
+    end[0] = time.monotonic() + 3
+    errors = set().union(*(loop.result() for loop in loops))
+    expect(errors <= {errno.EIO}, f"the appends give {sorted(map(os.strerror, errors))}")

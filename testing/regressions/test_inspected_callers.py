@@ -27,7 +27,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     read_file,
     summary,
@@ -567,7 +566,7 @@ def test_a_split_append_through_a_ring_is_stored_whole_or_refused(lab, mode):
     expect(is_whole or is_refused, f"{outcomes} left {summary(found)}")
 
 
-def test_an_append_through_a_ring_is_not_refused_because_its_entry_or_vector_is_reused(lab):
+def test_an_append_through_a_reused_entry_or_vector_is_refused_only_once_after_another_hosts_append(lab):
     lab.up()
     here, there = lab.paths("file")
     near, far = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) for path in (here, there))
@@ -576,8 +575,13 @@ def test_an_append_through_a_ring_is_not_refused_because_its_entry_or_vector_is_
         os.truncate(here, size)
         os.truncate(here, 0)
         os.write(far, b"theirs")
-        outcome, found = write_through_ring(lab, near, b"ours", 0, 0, reused), read_file(there)
-        expect((outcome, found) == (4, b"theirsours"), f"with the {reused} reused, {outcome} left {found}")
+        outcomes = [write_through_ring(lab, near, b"ours", 0, 0, reused)]
+        if outcomes == [-errno.EAGAIN]:
+            expect(read_file(there) == b"theirs", "the refused append has changed the file")
+            outcomes = [write_through_ring(lab, near, b"ours", 0, 0, reused)]
+        outcomes.append(write_through_ring(lab, near, b"next", 0, 0, reused))
+        found = read_file(there)
+        expect((outcomes, found) == ([4, 4], b"theirsoursnext"), f"{reused} reused: {outcomes} left {found}")
 
 
 @pytest.mark.parametrize(("mode", "flags"), [(os.O_APPEND, 0), (0, os.RWF_APPEND)])
@@ -609,14 +613,19 @@ def test_a_direct_overwrite_through_a_ring_is_not_refused_because_its_process_us
         expect((outcome, found) == (4, b"oursrs"), f"{outcome} left {found}")
 
 
-@pytest.mark.parametrize(
-    ("reused", "offset"),
-    [
-        ("vector", 4),
-        ("entry", 1),
-        pytest.param("entry", 4, marks=known_issue("noappend-write-is-appended")),
-    ],
-)
+@pytest.mark.parametrize("offset", [2, 5, 20])
+def test_a_reused_noappend_write_that_extends_the_file_from_elsewhere_goes_to_its_offset(lab, offset):
+    require_flags(RWF_NOAPPEND)
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"head")
+    descriptor = os.open(here, os.O_WRONLY | os.O_APPEND)
+    outcome = write_through_ring(lab, descriptor, b"XXXX", offset, RWF_NOAPPEND, "entry")
+    found, wanted = read_file(there), b"head"[:offset].ljust(offset, b"\0") + b"XXXX"
+    expect((outcome, found) == (4, wanted), f"{outcome} left {found}")
+
+
+@pytest.mark.parametrize(("reused", "offset"), [("vector", 4), ("entry", 1), ("entry", 4)])
 def test_a_noappend_write_through_a_ring_goes_to_its_offset_or_fails(lab, reused, offset):
     require_flags(RWF_NOAPPEND)
     lab.up()
@@ -625,7 +634,7 @@ def test_a_noappend_write_through_a_ring_goes_to_its_offset_or_fails(lab, reused
     descriptor = os.open(here, os.O_WRONLY | os.O_APPEND)
     write_file(there, b"theirs", 4)
     outcome, old = write_through_ring(lab, descriptor, b"X", offset, RWF_NOAPPEND, reused), b"headtheirs"
-    if outcome == -errno.EINTR:
+    if outcome == -errno.EAGAIN:
         expect(read_file(there) == old, "the refused write has changed the file")
         outcome = write_through_ring(lab, descriptor, b"X", offset, RWF_NOAPPEND, reused)
     found = read_file(there)

@@ -84,6 +84,44 @@ def test_the_kernel_ends_msync_of_a_read_only_descriptor_without_asking_the_moun
     expect(outcome is None, f"on a paused mount, mmap and msync give {outcome!r}")
 
 
+def mount_ext4(lab: Lab) -> tuple[Path, Path]:
+    """Returns a sparse image, on a file system of 32 MiB, and where it is mounted."""
+    for name in "memory", "ext4":
+        (lab.scratch / name).mkdir()
+    lab.run("mount", "-t", "tmpfs", "-o", "size=32M", "memory", lab.scratch / "memory")
+    lab.run(
+        "mkfs.ext4", "-q", "-b", "4096", "-O", "^has_journal", image := lab.scratch / "memory/image", "16M"
+    )
+    lab.run("mount", "-o", "loop", image, lab.scratch / "ext4")
+    return image, lab.scratch / "ext4"
+
+
+def test_msync_of_a_read_only_descriptor_leaves_a_local_disks_pages_dirty(lab: Lab) -> None:
+    image, point = mount_ext4(lab)
+
+    def is_saved_by_msync(path: Path) -> bool:
+        os.write(os.open(path, os.O_WRONLY | os.O_CREAT), data := os.urandom(PAGE))
+        Mapping(reader := os.open(path, os.O_RDONLY), PAGE, writable=False).sync()
+        is_saved = data in image.read_bytes()
+        os.fsync(reader)
+        assert data in image.read_bytes()
+        return is_saved
+
+    # The kernel may write a page at any time, so one file would not be enough.
+    expect(not all(is_saved_by_msync(point / name) for name in "abcde"), "msync saves another's writes")
+
+
+def test_syncfs_reports_a_failed_write_back_once_through_each_open_file(lab: Lab) -> None:
+    image, point = mount_ext4(lab)
+    writer, other = os.open(point / "file", os.O_WRONLY | os.O_CREAT), os.open(point, os.O_RDONLY)
+    os.posix_fallocate(writer, 0, MIB)
+    assert libc.syncfs(writer) == 0
+    assert os.write(os.open(image.with_name("filler"), os.O_WRONLY | os.O_CREAT), bytes(32 * MIB)) < 32 * MIB
+    os.write(writer, os.urandom(MIB))
+    outcomes = [libc.syncfs(descriptor) for descriptor in (writer, other, os.dup(writer), other)]
+    expect(outcomes == [-1, -1, 0, 0], f"on ext4, syncfs gives {outcomes}")
+
+
 @pytest.mark.parametrize("place", ["local disk", "mount"])
 def test_one_sendfile_gives_each_page_as_it_is_when_its_turn_comes(lab: Lab, place: str) -> None:
     if place == "mount":

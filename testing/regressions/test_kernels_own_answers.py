@@ -1,5 +1,6 @@
 """Answers that the kernel gives from what it remembers are right, whatever other hosts have done."""
 
+import errno
 import fcntl
 import itertools
 import mmap
@@ -18,7 +19,6 @@ from harness import (
     PAGE,
     Lab,
     attempt,
-    eventually,
     expect,
     in_process,
     in_thread,
@@ -26,6 +26,7 @@ from harness import (
     read_file,
     write_file,
 )
+from harness.transfers import MAP_32BIT, address, call_with_32_bits, require_32_bit_calls
 
 USER = 5001
 
@@ -41,13 +42,44 @@ def test_two_hosts_cannot_both_lock_the_bytes_after_the_end_of_a_log(lab: Lab) -
     expect(isinstance(outcome, OSError), f"the second lock gives {outcome!r}")
 
 
-@known_issue("lock-from-the-end-uses-the-remembered-size")
-def test_a_writer_can_lock_the_last_bytes_that_another_host_has_appended(lab: Lab) -> None:
+@pytest.mark.parametrize("call", ["fcntl", "fcntl64", "fcntl64 with 64-bit offsets"])
+def test_a_32_bit_programs_lock_counts_from_the_true_end(lab: Lab, call: str) -> None:
+    number, command, layout = {
+        "fcntl": (55, 6, "<hhiii"),
+        "fcntl64": (221, 6, "<hhiii"),
+        "fcntl64 with 64-bit offsets": (221, 13, "<hhqqi"),
+    }[call]
+    require_32_bit_calls()
+    lab.up()
+    write_file(lab.path(0, "log"), bytes(100))
+    ours, theirs = (os.open(path, os.O_WRONLY | os.O_APPEND) for path in lab.paths("log"))
+    os.write(theirs, bytes(100))
+    os.fsync(theirs)
+    lock = mmap.mmap(-1, PAGE, mmap.MAP_PRIVATE | MAP_32BIT)
+    lock.write(struct.pack(layout, fcntl.F_WRLCK, os.SEEK_END, -5, 10, 0))
+    assert call_with_32_bits(number, ours, command, address(lock)) == 0
+    offsets = [95, 194, 195, 204, 205]
+    taken = [it for it in offsets if attempt(fcntl.lockf, theirs, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, it)]
+    expect(taken == [195, 204], f"of the bytes {offsets}, the lock has {taken}")
+
+
+def test_the_kernel_refuses_a_lock_that_starts_before_its_remembered_size(lab: Lab) -> None:
+    """A kernel limit: it sends no request. Nothing is locked, and the lock works after an `fstat`."""
     lab.up()
     ours = os.open(lab.path(0, "log"), os.O_WRONLY | os.O_CREAT)
     write_file(lab.path(1, "log"), bytes(100), 0)
+    lab.signal(signal.SIGSTOP, "mount-0")
+    outcome = attempt(fcntl.lockf, ours, fcntl.LOCK_EX, 10, -10, os.SEEK_END, seconds=5)
+    lab.signal(signal.SIGCONT, "mount-0")
+    assert getattr(outcome, "errno", None) == errno.EINVAL, f"the kernel now gives {outcome!r}"
+    os.fstat(ours)
     outcome = attempt(fcntl.lockf, ours, fcntl.LOCK_EX, 10, -10, os.SEEK_END)
-    expect(outcome is None, f"the lock gives {outcome!r}")
+    expect(outcome is None, f"after an fstat the lock gives {outcome!r}")
+    theirs = os.open(lab.path(1, "log"), os.O_WRONLY)
+    taken = [
+        it for it in (89, 90, 99, 100) if attempt(fcntl.lockf, theirs, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, it)
+    ]
+    expect(taken == [90, 99], f"the lock has the bytes {taken}")
 
 
 def test_the_limit_on_file_sizes_does_not_cut_an_append_to_a_log_that_another_host_emptied(lab: Lab) -> None:
@@ -64,7 +96,6 @@ def test_the_limit_on_file_sizes_does_not_cut_an_append_to_a_log_that_another_ho
     expect(outcome == len(record), f"an append of {len(record)} bytes to the empty log gives {outcome!r}")
 
 
-@known_issue("size-limit-uses-the-remembered-size")
 def test_fionread_does_not_count_bytes_that_another_host_has_truncated(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")
@@ -75,18 +106,21 @@ def test_fionread_does_not_count_bytes_that_another_host_has_truncated(lab: Lab)
     expect(count == 10, f"FIONREAD gives {count} for 10 bytes")
 
 
-@known_issue("dot-dot-leads-to-the-old-parent")
-def test_getcwd_follows_another_hosts_move_of_the_directory(lab: Lab) -> None:
+def test_getcwd_follows_another_hosts_move_once_the_directory_is_used(lab: Lab) -> None:
+    """A kernel limit: `getcwd` sends no request, so until then it gives the old path."""
     lab.up()
     for name in "running/job", "finished":
         lab.path(1, name).mkdir(parents=True)
     os.chdir(lab.path(0, "running/job"))
     os.rename(lab.path(1, "running/job"), lab.path(1, "finished/job"))
     moved = str(lab.path(0, "finished/job"))
-    has_followed = eventually(lambda: attempt(os.getcwd) == moved, 3)
+    lab.signal(signal.SIGSTOP, "mount-0")
+    unasked = attempt(os.getcwd, seconds=5)
+    lab.signal(signal.SIGCONT, "mount-0")
+    assert unasked == str(lab.path(0, "running/job")), f"without the mount, the kernel now gives {unasked!r}"
     os.stat(".")
-    assert os.getcwd() == moved, "getcwd is still wrong after a request"
-    expect(has_followed, "getcwd gives the old path until the directory is used")
+    expect(os.getcwd() == moved, "getcwd is still wrong after a request")
+    expect(os.stat("..").st_ino == os.stat(lab.path(1, "finished")).st_ino, ".. leads to the old parent")
 
 
 def test_getcwd_follows_its_own_hosts_rename_beside_lookups_of_the_old_name(lab: Lab) -> None:

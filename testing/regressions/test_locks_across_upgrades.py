@@ -5,14 +5,11 @@ import os
 from multiprocessing import Barrier
 
 import pytest
-from harness import Lab, attempt, expect, in_process, known_issue, write_file
+from harness import Lab, attempt, expect, in_process, write_file
 from test_lost_locks import partition, take_and_release
 
 
-@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
-@pytest.mark.parametrize(
-    "taken", [pytest.param("before", marks=known_issue("inherited-shared-lock-counts-as-exclusive")), "after"]
-)
+@pytest.mark.parametrize("taken", ["before", "after"])
 def test_a_job_that_loses_a_shared_lock_after_an_upgrade_can_write_other_files(lab: Lab, taken: str) -> None:
     def train() -> object:
         fcntl.flock(os.open(lab.path(0, "data"), os.O_RDONLY), fcntl.LOCK_SH)
@@ -20,7 +17,7 @@ def test_a_job_that_loses_a_shared_lock_after_an_upgrade_can_write_other_files(l
         steps.wait()
         return attempt(write_file, lab.path(0, "checkpoint"), b"weights")
 
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    new = lab.use_previous_release()
     lab.up()
     write_file(lab.path(0, "data"), b"samples")
     if taken == "after":

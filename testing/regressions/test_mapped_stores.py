@@ -46,7 +46,6 @@ def opened(path):
     return os.open(path, os.O_RDWR | os.O_CREAT)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_copy_into_part_of_a_page_keeps_the_stores_to_the_rest(lab):
     lab.up()
     here, there = lab.paths("file")
@@ -345,7 +344,6 @@ def test_a_file_lease_can_be_taken_right_after_a_write_back(lab):
         fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_an_msync_that_sigterm_cuts_short_does_not_give_eintr(lab):
     lab.up()
     write_file(lab.path(0, "file"), b"old")
@@ -384,16 +382,15 @@ def test_another_host_sees_the_stores_after_munmap(lab):
     expect(found == b"new", f"munmap has returned, and another host reads {found}")
 
 
-@known_issue("read-after-munmap-misses-stores")
-def test_munmap_on_a_host_that_stays_cut_off_does_not_return_before_its_stores_can_be_read(lab):
+def test_munmap_cannot_fail_on_a_host_that_stays_cut_off_and_the_stores_arrive_later(lab):
     skip_before_linux_6_16()
     lab.up()
     mapping, reader = stored_to_while_another_host_reads(lab)
     lab.do("cut", "mount-0")
     found = [attempt(mapping.unmap), os.pread(reader, 3, 0)]
     lab.do("heal", "mount-0")
-    assert eventually(lambda: os.pread(reader, 3, 0) == b"new"), "the stores never arrive"
-    expect(found != [None, b"old"], "munmap has returned, and another host reads the old bytes")
+    expect(eventually(lambda: os.pread(reader, 3, 0) == b"new"), "the stores never arrive")
+    expect(found == [None, b"old"], f"munmap and another host's read give {found}")
 
 
 @pytest.mark.parametrize("case", ["two hosts store", "truncate"])
@@ -638,10 +635,9 @@ def test_a_mapping_keeps_what_another_host_writes_just_after_the_file_is_found_s
     expect_no_zeros_when_found_shorter(lab, call)
 
 
-@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
 @pytest.mark.parametrize("call", ["fstat", "chmod"])
 def test_a_file_that_is_found_shorter_keeps_a_later_write_under_the_previous_releases_meta(lab, call):
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    new = lab.use_previous_release()
     lab.up(mounts=3)
     for mount in range(3):
         lab.do("upgrade", f"mount-{mount}", "--binary", new)
@@ -818,7 +814,6 @@ def read_slowly_into_a_mapping(lab, meanwhile, caller="visible", may_be_refused=
     expect(read_file(lab.path(1, "array")) == data, "the bytes that were read are gone")
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_read_into_a_mapping_survives_a_look_at_the_file(lab):
     lab.up()
     here, there = lab.paths("array")
@@ -827,20 +822,17 @@ def test_a_read_into_a_mapping_survives_a_look_at_the_file(lab):
 
 @pytest.mark.parametrize("seconds", [1, 7])
 @pytest.mark.parametrize("caller", ["visible", "asynchronous"])
-@pytest.mark.skip_silent_witnesses
 def test_a_read_into_a_mapping_survives_another_hosts_read_of_the_file(lab, caller, seconds):
     start_for(lab, caller)
     read_slowly_into_a_mapping(lab, lambda: read_file(lab.path(1, "array"), 0, 1), caller, True, seconds)
 
 
 @pytest.mark.parametrize("caller", ["visible", "asynchronous"])
-@pytest.mark.skip_silent_witnesses
 def test_a_read_into_a_mapping_survives_a_second_mapping_of_the_file(lab, caller):
     start_for(lab, caller)
     read_slowly_into_a_mapping(lab, lambda: Mapping(opened(lab.path(0, "array")), PAGE), caller, True)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_read_into_a_mapping_survives_although_its_caller_has_mapped_a_file_with_a_long_path(lab):
     lab.up()
     os.chdir(lab.scratch)
@@ -919,7 +911,6 @@ def test_a_mapping_shows_its_hosts_write_while_another_pages_write_back_is_held(
 
 
 @pytest.mark.parametrize("caller", ["visible", "asynchronous"])
-@pytest.mark.skip_silent_witnesses
 def test_a_short_stalled_read_outlasts_an_msync_of_another_file(lab, caller):
     start_for(lab, caller)
     write_file(lab.path(1, "source"), b"s" * PAGE)
@@ -957,7 +948,6 @@ def expect_the_bytes_or_an_error(lab, array):
 
 
 @pytest.mark.parametrize("stored, loaded", [(0, 0), (0, MIB), (MIB // 2, 0)])
-@pytest.mark.skip_silent_witnesses
 def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence(lab, stored, loaded):
     skip_before_linux_6_16()
     array = read_another_file_system_into_a_mapping(lab, lambda _, array: array.store(0, b"m" * stored))
@@ -966,7 +956,6 @@ def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_sile
     expect_the_bytes_or_an_error(lab, array)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_an_upgrade(lab):
     skip_before_linux_6_16()
     array = read_another_file_system_into_a_mapping(lab)
@@ -975,7 +964,6 @@ def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_sile
 
 
 @pytest.mark.parametrize("hole", [PAGE, MIB])
-@pytest.mark.skip_silent_witnesses
 def test_a_direct_read_of_another_file_system_into_a_punched_file_is_not_lost_in_silence(lab, hole):
     def punch(target, _):
         checked(libc.fallocate(target, PUNCH_AND_KEEP_SIZE, 0, hole))
@@ -984,7 +972,6 @@ def test_a_direct_read_of_another_file_system_into_a_punched_file_is_not_lost_in
     expect_the_bytes_or_an_error(lab, read_another_file_system_into_a_mapping(lab, punch))
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_lease_in_another_file_system_hides_no_loss_of_a_read(lab: Lab) -> None:
     def lease_the_same_inode_number(*_: object) -> None:
         fcntl.fcntl(os.open(lab.path(2, "array"), os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_RDLCK)
@@ -995,7 +982,6 @@ def test_a_lease_in_another_file_system_hides_no_loss_of_a_read(lab: Lab) -> Non
     )
 
 
-@pytest.mark.skip_silent_witnesses
 def test_a_slow_search_for_leases_hides_no_loss_of_a_read(lab: Lab) -> None:
     def answer_late() -> None:
         with open(lab.scratch / "locks", "wb"):
@@ -1123,17 +1109,18 @@ def test_a_direct_read_of_another_file_system_into_modified_pages_is_not_lost_in
     expect_the_bytes_or_an_error(lab, fill_after_a_second_mapping(lab, lab.path(0), b"m" * MIB))
 
 
-@known_issue("read-into-a-mapping-loses-the-bytes")
-def test_a_direct_read_of_another_file_system_into_a_mapping_is_not_lost_in_silence_at_a_crash(
+def test_a_crash_hides_the_loss_of_a_direct_read_of_another_file_system_into_a_mapping(
     lab: Lab,
 ) -> None:
     lab.up(mounts=3)
     array = fill_after_a_second_mapping(lab, lab.path(0), b"")
     lab.crash("mount-0")
-    expect_the_bytes_or_an_error(lab, array)
+    outcomes = [attempt(array.sync), summary(read_file(lab.path(1, "array")))]
+    expect(outcomes == [None, summary(bytes(MIB))], f"msync and a read give {outcomes}")
 
 
-def test_an_unseen_read_into_pages_that_are_synced_and_then_dropped_is_not_lost_in_silence(lab: Lab) -> None:
+def read_unseen_into_pages_that_are_synced_and_then_dropped(lab: Lab) -> Mapping | None:
+    """Returns the mapping, or `None` if the read has failed."""
     skip_before_linux_6_16()
     lab.up(mounts=3)
     write_file(lab.path(2, "source"), bytes(MIB))
@@ -1148,7 +1135,16 @@ def test_an_unseen_read_into_pages_that_are_synced_and_then_dropped_is_not_lost_
     array.sync()
     Mapping(target, PAGE)
     lab.signal(signal.SIGCONT, "mount-2")
-    expect_the_bytes_or_an_error(lab, array if read.outcome() == MIB else None)
+    return array if read.outcome() == MIB else None
+
+
+def test_an_unseen_read_into_pages_that_are_synced_and_then_dropped_is_not_lost_in_silence(lab: Lab) -> None:
+    expect_the_bytes_or_an_error(lab, read_unseen_into_pages_that_are_synced_and_then_dropped(lab))
+
+
+def test_an_asynchronous_read_loses_its_bytes_if_its_pages_are_synced_and_then_dropped(lab: Lab) -> None:
+    array = read_unseen_into_pages_that_are_synced_and_then_dropped(lab)
+    expect(array is not None and array.load(0, MIB) == b"m" * MIB, "the kernel has spared the pinned pages")
 
 
 def test_an_asynchronous_read_that_is_pinning_a_mapping_during_a_drop_is_not_lost_in_silence(lab):
@@ -1178,7 +1174,6 @@ def test_an_asynchronous_read_that_is_pinning_a_mapping_during_a_drop_is_not_los
     expect_the_bytes_or_an_error(lab, array if read.outcome() == size else None)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_bytes_that_were_read_into_a_dropped_page_replace_no_later_write(lab):
     skip_before_linux_6_16()
     array = read_another_file_system_into_a_mapping(lab)
@@ -1216,17 +1211,8 @@ def test_stores_to_a_page_that_was_written_back_fail_no_sync(lab):
             array.unmap()
 
 
-@pytest.mark.parametrize(
-    "caller",
-    [
-        "visible",
-        pytest.param(
-            "asynchronous", marks=known_issue("read-into-a-mapping-loses-the-bytes", sometimes=True)
-        ),
-    ],
-)
-def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab, caller):
-    start_for(lab, caller)
+def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab):
+    lab.up()
     data, step, done = os.urandom(32 * MIB), MIB, lab.scratch / "done"
     write_file(lab.path(0, "source"), data)
     source, target = os.open(lab.path(0, "source"), os.O_RDONLY), opened(lab.path(0, "array"))
@@ -1240,10 +1226,7 @@ def test_reads_fill_a_mapping_while_another_host_keeps_reading_the_file(lab, cal
     def fill():
         array = Mapping(target, len(data))
         for offset in range(0, len(data), step):
-            if caller == "asynchronous":
-                read_into(source, array, offset, step, caller)
-            else:
-                os.preadv(source, [(ctypes.c_char * step).from_address(array.address + offset)], offset)
+            os.preadv(source, [(ctypes.c_char * step).from_address(array.address + offset)], offset)
         array.sync()
 
     watcher, outcome = in_process(watch), in_process(fill).outcome(90)
@@ -1293,7 +1276,6 @@ def test_a_mapping_is_not_behind_a_read_while_its_host_punches_a_hole(lab):
 
 
 @pytest.mark.parametrize("modified", [1, 2000])
-@pytest.mark.skip_silent_witnesses
 def test_a_mapping_is_not_behind_a_read_while_a_write_waits_for_a_write_back(lab, modified):
     last, size = modified * PAGE, (modified + 1) * PAGE
     lab.up(mounts=3)

@@ -13,7 +13,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     read_file,
     summary,
     wait_until,
@@ -116,7 +115,7 @@ def test_an_open_logs_lost_records_do_not_become_zeros_once_it_is_accepted(lab: 
     append(OLD)
     lose(lab, lambda: append(LOST))
     assert lab.becomes_healthy()
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     attempt(append, NEW)
     attempt(os.close, log)
     expect_contents_or_error(there, LOST, len(OLD), len(LOST))
@@ -136,12 +135,11 @@ def test_lost_appends_give_an_error_in_a_file_that_was_restored_from_a_snapshot(
 
     lose(lab, append_and_copy)
     assert lab.becomes_healthy()
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     expect_contents_or_error(lab.path(1, "copy"), LOST, len(OLD), len(LOST))
     expect("/copy" in listed(lab, "missing"), "fsck does not say that bytes are missing")
 
 
-@known_issue("lost-appends-read-as-zeros")
 @pytest.mark.parametrize("history", ["had a gap", "is extended later"])
 def test_lost_appends_give_an_error_in_a_file_that_is_not_dense(lab: Lab, history: str) -> None:
     lab.up(cache_mib=0)
@@ -151,10 +149,16 @@ def test_lost_appends_give_an_error_in_a_file_that_is_not_dense(lab: Lab, histor
     write_file(here, OLD, 0)
     lose(lab, lambda: write_file(here, LOST, len(OLD)))
     assert is_io_error(attempt(read_file, there, len(OLD)))
-    lab.admin("accept", "--all")
+    refused = lab.admin("accept", "--all", check=False)
     if history == "is extended later":
         attempt(os.truncate, here, MIB)
     expect_contents_or_error(there, LOST, len(OLD), len(LOST))
+    lost = f"/log: bytes {len(OLD)} to {len(OLD + LOST)}"
+    expect(refused.status != 0 and lost in refused.stderr, f"the command gives {refused}")
+    lab.admin("accept", "--all", "--accept-zeros")
+    expect(
+        eventually(lambda: attempt(read_file, there, 0, len(OLD)) == OLD), "the other bytes cannot be read"
+    )
 
 
 def test_trusting_older_chains_does_not_let_an_old_store_go_on_without_its_witnesses(lab: Lab) -> None:

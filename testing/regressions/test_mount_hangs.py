@@ -118,7 +118,6 @@ def block_the_mount_on_a_page(lab):
     return load
 
 
-@pytest.mark.skip_silent_witnesses
 def test_the_mount_recovers_from_a_panic_during_a_page_fault(lab):
     lab.up()
     load = block_the_mount_on_a_page(lab)
@@ -139,7 +138,6 @@ def has_metrics(address):
         return False
 
 
-@pytest.mark.skip_silent_witnesses
 def test_the_metrics_return_after_a_crash_during_a_page_fault(lab):
     lab.up()
     address = lab.flag("mount-0", "--metrics-listen")

@@ -240,7 +240,6 @@ def test_open_files_survive_the_death_of_the_supervisor_between_two_serving_proc
     expect_to_be_whole(lab, point, descriptor)
 
 
-@pytest.mark.skip_silent_witnesses
 def test_an_upgrade_leaves_no_stale_page_and_loses_no_store(lab):
     """One file is used again after the handover's first drop. The last drop leaves out the other."""
 

@@ -6,7 +6,6 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
 from harness import (
     CHUNK,
     MIB,
@@ -47,7 +46,7 @@ def test_synced_appends_that_an_older_copy_lacks_give_an_error(lab: Lab) -> None
     expect_error(there, len(OLD))
     expect(listed(lab, "missing") == {"/log"}, "fsck does not say that bytes are missing")
 
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     expect(attempt(read_file, there, 0, len(OLD)) == OLD, "the accepted bytes cannot be read")
     expect(is_io_error(attempt(write_file, here, b"C", len(OLD + LOST))), "an append follows the lost bytes")
     expect_error(there, len(OLD), len(LOST))
@@ -216,9 +215,8 @@ def test_a_table_that_is_restored_without_the_newer_copies_serves_nothing_old(la
     expect(listed(lab, "in_doubt") == {"/file"}, "a second restore has changed what is in doubt")
 
 
-@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
 def test_files_from_the_previous_release_are_in_doubt_only_if_they_were_written_since(lab: Lab) -> None:
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    new = lab.use_previous_release()
     lab.up(cache_mib=0)
     for name in "file", "sparse":
         write_file(lab.path(0, name), OLD)

@@ -31,7 +31,7 @@ def trust_when_asked(lab, is_ready=lambda status: status["unproven"]):
 def accept_the_file(lab, path):
     """The destroyed copy may have committed a write that the others lack, so the file is in doubt."""
     expect(eventually(lambda: isinstance(attempt(read_file, path), OSError)), "the file is not in doubt")
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
 
 
 def all_chains_wait(status):
@@ -293,7 +293,7 @@ def test_a_write_that_two_drives_lost_is_not_hidden_while_the_third_is_damaged(l
     expect(lab.status()["unproven"], "the status does not say what the chain waits for")
     lab.admin("trust", "--drives-are-current")
     expect(isinstance(attempt(read_file, path, seconds=60), OSError), "old data is served with no error")
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     expect_contents(path, b"old")
     expect(lab.status()["possibly_rolled_back"], "the damaged drive's writes are given up with no warning")
 

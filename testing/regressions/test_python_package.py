@@ -5,7 +5,7 @@ import mmap
 import os
 from typing import Any
 
-from harness import MIB, Lab, attempt, expect, known_issue, wait_until, write_file
+from harness import MIB, Lab, attempt, expect, wait_until, write_file
 
 
 def test_a_move_between_volumes_keeps_a_change_of_owner_that_comes_just_before_the_removal(lab: Lab) -> None:
@@ -59,8 +59,8 @@ def test_a_transaction_fails_if_a_pwrite_to_its_file_has(lab: Lab) -> None:
     expect(lab.path(0, "file").read_bytes() == b"old", "an empty file was committed")
 
 
-@known_issue("other-threads-run-on-after-sigterm")
-def test_sigterm_stops_a_thread_that_has_the_interpreters_lock(lab: Lab) -> None:
+def test_a_thread_that_has_the_interpreters_lock_runs_on_while_sigterm_saves_the_writes(lab: Lab) -> None:
+    """Pins a limit: the kernel stops all threads at once only for a signal that has no handler."""
     lab.up()
     program = (
         "import catena, ctypes, os, signal, sys, threading\n"
@@ -72,4 +72,8 @@ def test_sigterm_stops_a_thread_that_has_the_interpreters_lock(lab: Lab) -> None
     )
     job = lab.spawn_python(program, lab.pid("meta-0"), published := lab.scratch / "published")
     wait_until(lambda: job.has_ended() or published.exists(), "the job ends")
-    expect(not published.exists(), "the job made a directory after SIGTERM")
+    expect(published.exists(), "the thread stopped at once, so the limit may have gone")
+    lab.do("resume", "meta-0")
+    wait_until(job.has_ended, "the signal ends the job")
+    found = attempt(lab.path(0, "log").read_bytes)
+    expect(found == b"line", f"the log has {found}")

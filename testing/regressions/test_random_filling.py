@@ -31,7 +31,7 @@ from harness import (
     wait_until,
 )
 from test_full_cluster import expect_clean_close, free_bytes, piece
-from test_room import PUNCH_HOLE
+from test_room import PUNCH_HOLE, forget_silent_hosts
 
 SEEDS = [int(seed) for seed in os.environ.get("CATENA_FILLING_SEEDS", "1 2").split()]
 DOOMED_HOST = 2
@@ -187,7 +187,12 @@ def test_a_cluster_that_fills_and_empties_keeps_accepted_writes_and_refuses_none
     lab.up("--drive-gib=1", "--volumes=2", mounts=3)
     offered = wait_until(lambda: free_bytes(lab), "the free space is known")
     chance = random.Random(seed)
+
+    def has_all_room() -> bool:
+        forget_silent_hosts(lab)
+        return free_bytes(lab) > offered - MARGIN_BYTES
+
     for leader in chance.sample(["meta-0", "meta-1", "manager-0"], 3):
         Round(lab, chance).run([leader] + [f"mount-{DOOMED_HOST}"] * (chance.random() < 0.6))
-        is_empty = eventually(lambda: free_bytes(lab) > offered - MARGIN_BYTES, 60)
+        is_empty = eventually(has_all_room, 60)
         expect(is_empty, f"only {free_bytes(lab) // MIB} of {offered // MIB} MiB have come back")

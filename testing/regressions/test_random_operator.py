@@ -30,7 +30,8 @@ from harness import (
 )
 from harness.older_copies import fill_every_chain, has_doubts, is_io_error
 
-SEEDS = [int(seed) for seed in os.environ.get("CATENA_OPERATOR_SEEDS", "").split()]
+# Seed 14 has failed before.
+SEEDS = [int(seed) for seed in os.environ.get("CATENA_OPERATOR_SEEDS", "1 2 3 14").split()]
 DISASTERS = int(os.environ.get("CATENA_OPERATOR_DISASTERS", 3))
 SERVERS = [f"storage-{number}" for number in range(3)]
 FILES, CHUNKS = 4, 2
@@ -167,7 +168,8 @@ class Operator:
 
     def take_a_snapshot(self) -> None:
         name, oldest = f"at-{time.monotonic_ns()}", [record.oldest for record in self.jobs.records]
-        self.lab.catena("snapshot", "create", self.lab.path(1, "tree"), name)
+        created = self.lab.catena("snapshot", "create", self.lab.path(1, "tree"), name, check=False)
+        assert created.status in (0, 6), created  # It is incomplete if a job has lost writes.
         self.snapshots.append(name)
         for record, first in zip(self.jobs.records, oldest, strict=True):
             record.in_snapshots[f"tree/.snapshots/{name}/{record.file}"] = range(first, record.sent + 1)
@@ -309,7 +311,7 @@ class Operator:
         for record in self.jobs.records:
             record.in_snapshots.clear()
         if has_given_up_data:
-            self.run("accept", "--all")
+            self.run("accept", "--all", "--accept-zeros")
             self.jobs.replace_files([it for it in self.jobs.records if f"/{it.name}" in unreadable])
             self.await_all_copies()
         self.lab.admin("lost-writes", "--acknowledge", check=False)

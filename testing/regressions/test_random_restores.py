@@ -138,7 +138,7 @@ class History:
         self.recent, backup = [], self.backups[number]
         for name, saved in backup.items():
             self.check_unaccepted(name, saved, f"/tree/{name}" in damaged)
-        self.lab.admin("accept", "--all")
+        self.lab.admin("accept", "--all", "--accept-zeros")
         self.files = {name: self.check(name, it, f"/tree/{name}" in damaged) for name, it in backup.items()}
         log = read_file(self.lab.path(1, "log"))
         records = {log[start : start + RECORD] for start in range(0, len(log), RECORD)}

@@ -4,8 +4,8 @@ import os
 import signal
 
 import pytest
-from harness import PAGE, Lab, expect, freeze, in_thread, known_issue, summary
-from harness.reads import Reader
+from harness import PAGE, Lab, expect, freeze, in_thread, summary, wait_until
+from harness.reads import Reader, remembered_size
 
 
 @pytest.mark.parametrize(
@@ -13,7 +13,7 @@ from harness.reads import Reader
     [
         *((way, 2, False) for way in ("pread", "sendfile", "fstat", "lseek")),
         *((way, 0, False) for way in ("pread", "fstat")),
-        pytest.param("sendfile", 2, True, marks=known_issue("growth-seen-on-one-host-is-missed-on-another")),
+        ("sendfile", 2, True),
     ],
 )
 def test_a_record_that_one_host_has_read_is_inside_the_file_on_another(
@@ -29,8 +29,7 @@ def test_a_record_that_one_host_has_read_is_inside_the_file_on_another(
         return first.read(way, PAGE, PAGE) == record
 
     def read_after_the_first() -> bytes:
-        while not sees_record():
-            pass
+        expect(sees_record(), f"{way} misses a record that a follower has been told of")
         return second.read("sendfile", PAGE, PAGE)
 
     lab.up(mounts=4)
@@ -38,9 +37,11 @@ def test_a_record_that_one_host_has_read_is_inside_the_file_on_another(
     log = os.open(paths[0], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     os.write(log, bytes(PAGE))  # The readers then get no lease, for which the next append would wait.
     first, second = Reader(paths[host]), Reader(paths[1])
-    overwriter = os.open(paths[3], os.O_WRONLY)
+    overwriter, follower = os.open(paths[3], os.O_WRONLY), os.open(paths[2], os.O_RDONLY)
     freeze(lab.pid("mount-1"))
-    append, reads = in_thread(os.write, log, record), in_thread(read_after_the_first)
+    append = in_thread(os.write, log, record)
+    wait_until(lambda: remembered_size(follower) > PAGE, "meta has published the record")
+    reads = in_thread(read_after_the_first)
     reads.outcome(2)  # Either read may wait for the frozen mount.
     if is_overwritten:
         in_thread(os.pwrite, overwriter, b"o", 0)

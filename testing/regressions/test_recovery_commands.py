@@ -185,7 +185,7 @@ def test_accept_takes_a_path_as_it_is_listed_or_as_it_is(lab: Lab) -> None:
     assert len(restore_the_volume(lab)) == len(arguments)
     lab.path(0, "served").mkdir()
     for argument in arguments.values():
-        accepted = lab.admin("accept", "--path", argument, check=False)
+        accepted = lab.admin("accept", "--path", argument, "--accept-zeros", check=False)
         expect(accepted.status == 0, f"accept says {accepted.stderr!r}")
 
 

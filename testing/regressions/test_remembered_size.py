@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import itertools
 import mmap
@@ -22,6 +23,7 @@ from harness import (
     checked,
     eventually,
     expect,
+    freeze,
     in_process,
     in_thread,
     known_issue,
@@ -30,6 +32,7 @@ from harness import (
     summary,
     write_file,
 )
+from harness.reads import remembered_size
 from harness.starving import inode_lock_held, starved_after
 
 OLD_SIZE, NEW_SIZE = PAGE + 904, 5 * PAGE
@@ -210,19 +213,22 @@ def test_sendfile_gives_no_zeros_and_no_error_beside_truncates_and_writes(lab: L
             expect(found == b"a" * size, f"of {size} bytes, sendfile gives {summary(found)}")
 
 
-def shortened_elsewhere(lab: Lab, name: str) -> tuple[int, Mapping]:
-    """A file of ten bytes, for which the kernel of mount 0 remembers 3,000."""
+def mapped_file(lab: Lab, name: str) -> tuple[int, Mapping]:
+    """A file of 3,000 bytes. Mount 0 has no lease on it, for which a truncate would wait."""
     write_file(lab.path(0, name), b"a" * 3000)
     descriptor = os.open(lab.path(0, name), os.O_RDWR)
     mapping = Mapping(descriptor, PAGE, writable=False)
-    os.truncate(lab.path(1, name), 10)
+    os.truncate(lab.path(1, name), 3000)
+    os.chmod(lab.path(1, name), 0o644)
     return descriptor, mapping
 
 
 def test_sendfile_gives_no_zeros_beside_a_fault_and_a_starved_chmod(lab: Lab) -> None:
     lab.up(mounts=3)
-    descriptor, mapping = shortened_elsewhere(lab, "file")
+    descriptor, mapping = mapped_file(lab, "file")
     with starved_after(lab, lambda: os.fchmod(descriptor, 0o644)), inode_lock_held(lab, descriptor):
+        os.truncate(lab.path(1, "file"), 10)
+        assert remembered_size(descriptor) == 3000
         fault = in_process(mapping.load, 0, 10)
         fault.has_ended(2)
         copy = in_thread(sent, descriptor, 0, PAGE)
@@ -231,29 +237,68 @@ def test_sendfile_gives_no_zeros_beside_a_fault_and_a_starved_chmod(lab: Lab) ->
     assert fault.result() == b"a" * 10
 
 
-@pytest.mark.parametrize(
-    "mode",
-    [
-        pytest.param(0x03, id="PUNCH_HOLE"),
-        pytest.param(0x11, id="ZERO_RANGE with KEEP_SIZE"),
-        pytest.param(
-            0x10, id="ZERO_RANGE", marks=known_issue("sendfile-gives-zeros-beside-a-fault-and-a-punch")
-        ),
-    ],
-)
-def test_sendfile_gives_no_zeros_beside_a_fault_and_a_punch(lab: Lab, mode: int) -> None:
+ZEROINGS = {"PUNCH_HOLE": 0x03, "ZERO_RANGE with KEEP_SIZE": 0x11, "ZERO_RANGE": 0x10}
+
+
+def zero_beside_a_fault(lab: Lab, name: str, mode: int, has_truncate_returned: bool) -> object:
+    """Checks a fault and a `sendfile` while another host cuts the file. Returns the zeroing's outcome."""
+    descriptor, mapping = mapped_file(lab, name)
+    # Without read-ahead the fault keeps the page locked, and the others wait for it.
+    checked(libc.madvise(mapping.address, PAGE, mmap.MADV_RANDOM))
+    if has_truncate_returned:
+        os.truncate(lab.path(1, name), 10)
+    freeze(lab.pid("mount-0"))
+    truncate = None if has_truncate_returned else in_thread(os.truncate, lab.path(1, name), 10).settle(0.2)
+    fault = in_thread(mapping.try_load, 0, 10).settle(0.05)
+    copy = in_thread(sent, descriptor, 0, PAGE).settle(0.05)
+    zeroing = in_thread(lambda: checked(libc.fallocate(descriptor, mode, 20, 1))).settle(0.05)
+    lab.signal(signal.SIGCONT, "mount-0")
+    assert fault.result() == b"a" * 10
+    if truncate:
+        truncate.result()
+    found, right = copy.result(), [b"a" * 10]
+    if mode == ZEROINGS["ZERO_RANGE"]:
+        right.append(b"a" * 10 + bytes(11))  # It extends the file, and may come before the `sendfile`.
+    if truncate:
+        right += [b"a" * 3000, b"a" * 20 + b"\0" + b"a" * 2979]
+    expect(found in right, f"of ten bytes, sendfile gives {summary(found)}")
+    return zeroing.outcome()
+
+
+@pytest.mark.parametrize("kind", ZEROINGS)
+def test_sendfile_gives_no_zeros_beside_a_fault_and_a_punch(lab: Lab, kind: str) -> None:
     lab.up()
     for turn in range(20):
-        descriptor, mapping = shortened_elsewhere(lab, f"file-{turn}")
-        # Without read-ahead the fault keeps the page locked, and the others wait for it.
+        assert zero_beside_a_fault(lab, f"file-{turn}", ZEROINGS[kind], has_truncate_returned=True) == 0
+
+
+@pytest.mark.parametrize("kind", ZEROINGS)
+def test_sendfile_gives_no_zeros_beside_a_fault_a_punch_and_a_truncate(lab: Lab, kind: str) -> None:
+    """The zeroing has the inode lock before the lowering. Only one that may extend the file may fail."""
+    lab.up()
+    for turn in range(10):
+        outcome = zero_beside_a_fault(lab, f"file-{turn}", ZEROINGS[kind], has_truncate_returned=False)
+        has_yielded = isinstance(outcome, OSError) and outcome.errno in (errno.EINTR, errno.EIO)
+        assert outcome == 0 or (has_yielded and kind == "ZERO_RANGE")
+
+
+def test_a_punch_and_a_fault_succeed_although_a_truncate_overtakes_the_punch(lab: Lab) -> None:
+    """Host 2's lease holds the truncate up at meta, and the punch behind it."""
+    lab.up(mounts=3)
+    for turn in range(3):
+        descriptor, mapping = mapped_file(lab, name := f"file-{turn}")
         checked(libc.madvise(mapping.address, PAGE, mmap.MADV_RANDOM))
-        lab.signal(signal.SIGSTOP, "mount-0")
-        fault = in_thread(mapping.try_load, 0, 10).settle(0.05)
-        copy = in_thread(sent, descriptor, 0, PAGE).settle(0.05)
-        punch = in_thread(libc.fallocate, descriptor, mode, 20, 1).settle(0.05)
-        lab.signal(signal.SIGCONT, "mount-0")
-        assert (fault.result(), punch.result()) == (b"a" * 10, 0)
-        expect(copy.result() == b"a" * 10, f"of ten bytes, sendfile gives {summary(copy.result())}")
+        Mapping(os.open(lab.path(2, name), os.O_RDONLY), PAGE, writable=False).load(0, 1)
+        os.fstat(descriptor)
+        theirs = os.open(lab.path(1, name), os.O_WRONLY)
+        freeze(lab.pid("mount-2"))
+        truncate = in_thread(os.ftruncate, theirs, 10).settle(0.1)
+        punch = in_thread(libc.fallocate, descriptor, ZEROINGS["PUNCH_HOLE"], 20, 1).settle(0.1)
+        fault = in_thread(mapping.try_load, 0, 10).settle(0.1)
+        lab.signal(signal.SIGCONT, "mount-2")
+        outcomes = punch.outcome(), fault.outcome(), truncate.outcome()
+        expect(outcomes == (0, b"a" * 10, None), f"the punch, the fault and the truncate give {outcomes}")
+        assert sent(descriptor, 0, PAGE) == b"a" * 10
 
 
 @pytest.mark.parametrize("call", ["sendfile", "splice", "write"])
@@ -328,7 +373,6 @@ def read_at_the_old_end_while_frozen(lab: Lab, with_supervisor: bool) -> object:
     return attempt(lambda: AsyncIo.read(reader, 1, 1).wait())
 
 
-@known_issue("false-end-of-file-at-the-remembered-size")
 def test_a_frozen_serving_process_causes_no_false_end_of_file(lab: Lab) -> None:
     expect(read_at_the_old_end_while_frozen(lab, with_supervisor=False) != 0, "the read ends at the old size")
 

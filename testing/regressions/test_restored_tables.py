@@ -60,5 +60,5 @@ def test_a_restored_table_gives_no_old_bytes_while_an_added_server_is_down(lab: 
     lab.admin("trust", "--drives-are-current", check=False)
     found = read.outcome(60)
     expect(found == b"new" or isinstance(found, OSError), f"a synced overwrite reads as {found!r}")
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     expect((found := attempt(read_file, there)) == b"new", f"once accepted, it reads as {found!r}")

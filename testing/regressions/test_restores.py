@@ -58,7 +58,10 @@ def test_the_bytes_that_a_truncation_left_are_restored_and_the_rest_give_an_erro
     expect(found == data[:left], f"the bytes that survived read {summary(found)}")
     expect(isinstance(attempt(write_file, here, b"x", left), OSError), "a write to lost bytes succeeds")
     lab.catena("snapshot", "create", here.parent, "damaged")
-    write_file(here, b"appended", len(data))
+    with here.open("ab", buffering=0) as log:
+        log.write(b"appended")
+        expect(isinstance(attempt(os.fsync, log), OSError), "a sync vouches for the damaged file")
+    expect(attempt(read_file, there, len(data)) == b"appended", "the append is lost")
     in_snapshot = there.parent / ".snapshots" / "damaged" / "file"
     for path in [there, in_snapshot]:
         expect(read_file(path, 0, left) == data[:left], "the bytes that survived have changed")
@@ -106,7 +109,7 @@ def test_a_restore_puts_what_was_overwritten_in_doubt_and_keeps_what_was_only_ap
     for name in "replaced", "appended", "earlier":
         expect(attempt(read_file, lab.path(1, name)) == data, f"{name} is not as it was")
     expect("/overwritten" in lab.admin("fsck", check=False).stdout, "fsck does not list the file")
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     expect(attempt(read_file, there, CHUNK, 5) == b"later", "the accepted file cannot be read")
     lab.admin("fsck")
 

@@ -125,7 +125,7 @@ def test_a_file_that_a_restore_lists_gives_an_error_on_a_host_that_had_found_its
     lose(lab, lambda: write_file(here, LATER, 0))
     assert lab.becomes_healthy() and is_io_error(attempt(read_file, there))
     back_up(lab)
-    lab.admin("accept", "--all")
+    lab.admin("accept", "--all", "--accept-zeros")
     assert read_file(there) == OLD
     expect_restored_or_listed(there, 0, LATER, restore(lab))
 

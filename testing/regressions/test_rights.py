@@ -27,7 +27,7 @@ def test_a_user_who_may_not_read_a_directory_cannot_list_its_snapshots(lab: Lab)
 
 
 def test_a_writable_bind_of_a_read_only_mount_takes_no_write_after_a_remount_or_a_rollback(lab: Lab) -> None:
-    new, lab.binary = lab.binary, os.environ.get("CATENA_PREVIOUS_BINARY", lab.binary)
+    new = lab.use_previous_release()
     lab.up(mounts=1)
     write_file(lab.path(0, "file"), b"data")
     point, bound = lab.scratch / "read-only", lab.scratch / "container"

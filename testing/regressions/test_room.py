@@ -308,6 +308,12 @@ def test_the_room_of_a_dead_hosts_slices_comes_back(lab: Lab) -> None:
     expect_room(create(lab.path(2, "other")), 800, seconds=45)
 
 
+def forget_silent_hosts(lab: Lab) -> None:
+    """Does what an operator would who knows that they are dead. A command that meets a failover may fail."""
+    for silent in (lab.status() or {}).get("silent_hosts", []):
+        lab.admin("forget", "--host", silent["host"], check=False)
+
+
 def test_the_space_of_a_deleted_file_comes_back_although_its_writer_has_died(lab: Lab) -> None:
     lab.up()
     lab.admin("quota", "--bytes", "24M")
@@ -315,10 +321,13 @@ def test_the_space_of_a_deleted_file_comes_back_although_its_writer_has_died(lab
     lab.path(1, "draft").rename(lab.path(1, "first"))
     lab.kill("mount-1")
     lab.path(0, "first").unlink()
-    is_back = eventually(
-        lambda: time.sleep(1) or attempt(write_file, lab.path(0, "second"), data) is None, 15
-    )
-    expect(is_back, "the volume is empty, and its quota is used up")
+
+    def has_room() -> bool:
+        time.sleep(1)
+        forget_silent_hosts(lab)
+        return attempt(write_file, lab.path(0, "second"), data) is None
+
+    expect(eventually(has_room, 15), "the volume is empty, and its quota is used up")
 
 
 def test_a_cut_off_hosts_large_open_file_outlasts_its_name_while_no_call_lacks_room(lab: Lab) -> None:

@@ -67,7 +67,7 @@ def test_a_shared_checkpoint_that_fills_the_cluster_ends_and_succeeds_once_there
     ranks, length = range(1, 4 * HOSTS + 1), 10 * MIB + 4096
 
     def save(name, rank):
-        descriptor, step = os.open(lab.path(rank % HOSTS, name), os.O_RDWR), random.Random().choice([3, 4, 5])
+        descriptor, step = os.open(lab.path(rank % HOSTS, name), os.O_RDWR), random.choice([3, 4, 5])
         for offset in range(0, length, step * MIB):
             os.pwrite(descriptor, stamped(rank, min(step * MIB, length - offset)), rank * length + offset)
         os.fsync(descriptor)

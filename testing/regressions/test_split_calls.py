@@ -225,7 +225,7 @@ def test_a_reader_that_waits_for_its_buffer_gets_one_version(lab: Lab, event: st
     here, there, _ = lab.paths("file")
     write_file(here, b"o" * length)
     reader, buffer = os.open(here, os.O_RDONLY), buffer_with_late_tail(lab, length)
-    reading = in_process(lambda: buffer[: os.preadv(reader, [buffer], 0)])
+    reading = in_process(lambda: buffer[: checked(libc.pread(reader, address_of(buffer, 0), length, 0))])
     wait_until(lambda: buffer[2 * MIB - 1] == ord("o"), "two parts have been read")
     if event == "crash":
         lab.crash("mount-0")
@@ -243,7 +243,7 @@ def test_a_split_read_is_not_cut_short_by_a_takeover(lab: Lab, event: str) -> No
     here, there, _ = lab.paths("file")
     write_file(here, b"o" * length)
     reader, buffer = os.open(here, os.O_RDONLY), buffer_with_late_tail(lab, length)
-    reading = in_process(lambda: buffer[: os.preadv(reader, [buffer], 0)])
+    reading = in_process(lambda: buffer[: checked(libc.pread(reader, address_of(buffer, 0), length, 0))])
     wait_until(lambda: buffer[2 * MIB - 1] == ord("o"), "two parts have been read")
     if event == "crash":
         lab.crash("mount-0")

@@ -24,7 +24,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     metric,
     read_file,
@@ -303,7 +302,6 @@ def test_a_long_append_through_a_reused_entry_that_the_quota_refuses_leaves_noth
     expect(not (found := read_file(lab.path(1, "log"))), f"the append left {summary(found)}")
 
 
-@known_issue("failed-long-append-leaves-its-first-bytes")
 def test_a_long_append_that_cannot_be_collected_becomes_durable_all_at_once(lab: Lab) -> None:
     lab.up(mounts=3)
     point, length = lab.path(3), 40 * MIB

@@ -20,12 +20,12 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     summary,
     wait_until,
     write_file,
 )
 from harness.transfers import address
+from test_cut_reads import once_more_if_refused
 from test_split_calls import buffer_with_late_tail, expect_whole_chunks, up
 
 
@@ -98,8 +98,9 @@ def test_an_asynchronous_split_read_has_one_version_across_a_takeover(
         process.result()
 
 
-@known_issue("unseen-calls-are-split")
-def test_an_asynchronous_vector_of_tiny_segments_gets_one_version(lab: Lab) -> None:
+@pytest.mark.parametrize("seconds", [3, 40], ids=["awaited", "overdue"])
+def test_an_asynchronous_vector_of_tiny_segments_gets_one_version(lab: Lab, seconds: int) -> None:
+    """After 30 s the mount answers the first part, and may then have to refuse the second."""
     up(lab, count := 512, mounts=3)
     here, there, _ = lab.paths("file")
     write_file(here, b"o" * count)
@@ -107,16 +108,14 @@ def test_an_asynchronous_vector_of_tiny_segments_gets_one_version(lab: Lab) -> N
     first, read_vector = MIB - count // 2, 7
     vector = (ctypes.c_size_t * 2 * count)(*((address(buffer) + first + index, 1) for index in range(count)))
     reading = in_thread(lambda: AsyncIo(read_vector, descriptor, vector, 0).wait())
-    eventually(lambda: buffer[first] == ord("o"), 40)
+    eventually(lambda: buffer[first] == ord("o"), seconds)
     write_file(there, b"c" * count, 0)
     lab.signal(signal.SIGCONT, "mount-2")
-    expect_whole_chunks(buffer[first : first + reading.result()], count, 0)
+    if seconds < 30 or not isinstance(reading.outcome(), BlockingIOError):
+        expect_whole_chunks(buffer[first : first + reading.result()], count, 0)
 
 
-@pytest.mark.parametrize(
-    "delay",
-    ["receipt", pytest.param("submission", marks=known_issue("asynchronous-read-ends-inside-a-record"))],
-)
+@pytest.mark.parametrize("delay", ["receipt", "submission"])
 def test_an_asynchronous_read_beside_an_append_ends_between_records(lab: Lab, delay: str) -> None:
     """The append comes after the receipt of the read's first part, or during its submission."""
     up(lab, length := 8 * MIB, mounts=3)
@@ -132,7 +131,8 @@ def test_an_asynchronous_read_beside_an_append_ends_between_records(lab: Lab, de
         (address(early), length),
     ]
     vector = (ctypes.c_size_t * 2 * len(segments))(*segments)
-    reading = in_thread(lambda: AsyncIo(read_vector, descriptor, vector, 0).wait()).settle()
+    reading = in_thread(once_more_if_refused, lambda: AsyncIo(read_vector, descriptor, vector, 0).wait())
+    reading.settle()
     wait_until(lambda: delay == "submission" or calls_in_progress(lab, "mount-0"), "a part is being served")
     write_file(there, record, len(record))
     lab.signal(signal.SIGCONT, "mount-2")
@@ -143,9 +143,7 @@ def test_an_asynchronous_read_beside_an_append_ends_between_records(lab: Lab, de
     )
 
 
-@pytest.mark.parametrize(
-    "calls", [1, pytest.param(2, marks=known_issue("cut-read-mixes-new-bytes-with-an-old-length"))]
-)
+@pytest.mark.parametrize("calls", [1, 2])
 def test_an_asynchronous_read_has_no_newer_bytes_than_its_length(lab: Lab, calls: int) -> None:
     """Another host extends the file and overwrites it, in one call or two, while the read is held up."""
     up(lab, length := 8 * MIB, mounts=3)
@@ -154,7 +152,8 @@ def test_an_asynchronous_read_has_no_newer_bytes_than_its_length(lab: Lab, calls
     descriptor = os.open(here, os.O_RDONLY | os.O_DIRECT)
     first, late, rest = mmap.mmap(-1, MIB), buffer_with_late_tail(lab, MIB), mmap.mmap(-1, length)
     vector = (ctypes.c_size_t * 2 * 3)((address(first), MIB), (address(late), MIB), (address(rest), length))
-    reading = in_thread(lambda: AsyncIo(read_vector, descriptor, vector, 0).wait()).settle()
+    reading = in_thread(once_more_if_refused, lambda: AsyncIo(read_vector, descriptor, vector, 0).wait())
+    reading.settle()
     wait_until(lambda: calls_in_progress(lab, "mount-0"), "a part is being served")
     if calls == 2:
         write_file(there, b"n" * size, size)
@@ -162,6 +161,6 @@ def test_an_asynchronous_read_has_no_newer_bytes_than_its_length(lab: Lab, calls
     lab.signal(signal.SIGCONT, "mount-2")
     outcome = reading.outcome()
     expect(
-        isinstance(outcome, InterruptedError) or (first[:1], outcome) in ((b"o", size), (b"n", 2 * size)),
+        (first[:1], outcome) in ((b"o", size), (b"n", 2 * size)),
         f"the read gives {outcome!r}, and begins with {first[:1]!r}",
     )

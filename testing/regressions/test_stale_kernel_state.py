@@ -33,6 +33,8 @@ from harness import (
     wait_until,
     write_file,
 )
+from harness.reads import remembered_size
+from harness.starving import inode_lock_held
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x4000, 4
 RWF_NOAPPEND = 0x20
@@ -150,7 +152,6 @@ def test_endless_read_ahead_does_not_hold_up_another_hosts_writes(lab):
     mapping = Mapping(os.open(here, os.O_RDONLY), size, writable=False)
 
     def prefetch():
-        random.seed()
         while True:
             offset = random.randrange(size // PAGE - 3) * PAGE
             checked(libc.madvise(mapping.address + offset, 3 * PAGE, mmap.MADV_WILLNEED))
@@ -1144,17 +1145,22 @@ def test_only_one_host_wins_the_rename_of_a_fifo(lab):
 
 @pytest.mark.skip_silent_witnesses
 def test_sendfile_gives_nothing_past_the_end_although_a_write_overtakes_its_read(lab):
-    lab.up()
-    here, there = lab.paths("file")
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("file")
     write_file(there, b"a" * 5000)
     os.truncate(there, MIB)
     ours = os.open(here, os.O_RDWR)
-    os.truncate(there, 5000)
-    os.pwrite(ours, b"b", 1)
-    lab.each("pause", *lab.servers())
-    sending = in_thread(sent, ours, 5000, 100).settle()
-    assert not sending.has_ended(0.5)
-    assert attempt(os.pwrite, ours, b"b", 1) == 1
+    first_page = Mapping(ours, PAGE, writable=False)
+    first_page.advise(mmap.MADV_RANDOM)
+    with inode_lock_held(lab, ours):
+        # It gets the lock before the mount can lower the size.
+        write = in_thread(os.pwrite, ours, b"b", 1).settle()
+        os.truncate(there, 5000)
+        first_page.load(0, 1)  # This host then owns the file, so its write needs no server.
+        lab.each("pause", *lab.servers())
+        sending = in_thread(sent, ours, 5000, 100).settle()
+        assert not sending.has_ended(0.5) and remembered_size(ours) == MIB
+    assert write.outcome() == 1 and not sending.has_ended()
     lab.each("resume", *lab.servers())
     found = sending.result()
     expect(found == b"", f"past the end of the file, sendfile gives {summary(found)}")

@@ -14,7 +14,6 @@ from harness import (
     checked,
     expect,
     in_thread,
-    known_issue,
     libc,
     read_file,
     summary,
@@ -59,7 +58,7 @@ def test_the_times_of_a_shared_file_stand_still_while_nobody_writes_it(lab: Lab)
     [
         (os.O_WRONLY, False),
         (os.O_RDWR, False),
-        pytest.param(os.O_RDWR, True, marks=known_issue("copy-into-a-once-mapped-file-tears-chunks")),
+        (os.O_RDWR, True),
     ],
 )
 def test_copy_file_range_replaces_a_chunk_at_once_although_its_target_was_once_mapped(

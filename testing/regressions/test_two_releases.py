@@ -2,16 +2,15 @@
 
 import os
 
-import pytest
-from harness import MIB, Lab, attempt, eventually, expect, in_thread, known_issue, read_file, wait_until
+from harness import MIB, Lab, attempt, eventually, expect, in_thread, read_file, wait_until
 from harness.wire import Connection, record
 
-PREVIOUS_PROTOCOL = 9
+PROTOCOL_OF_0_2_0 = 9
 # The position of this request in `crates/wire`.
 AWAITED_WITNESSES = 18
 
 
-def test_the_previous_releases_trust_does_not_make_an_unchecked_store_lead(lab: Lab) -> None:
+def test_an_older_releases_trust_does_not_make_an_unchecked_store_lead(lab: Lab) -> None:
     lab.up(servers=5, mounts=0)
 
     def has_five_witnesses() -> bool:
@@ -25,17 +24,18 @@ def test_the_previous_releases_trust_does_not_make_an_unchecked_store_lead(lab: 
     wait_until(lambda: "Volume 0 waits" in lab.admin("trust", check=False).stdout, "the volume waits", 60)
     lab.forget_logs("meta-0")
 
-    # That release sends this for `--accept-data-loss`, which vouches for nothing.
+    # Release 0.2.0 sends this for `--accept-data-loss`, which vouches for nothing.
     meta = lab.flag("meta-0", "--listen"), lab.credentials("admin"), "meta"
-    attempt(lambda: Connection(*meta, version=PREVIOUS_PROTOCOL).call([AWAITED_WITNESSES, record(True)]))
+    Connection(*meta)  # This release is admitted.
+    request = [AWAITED_WITNESSES, record(True)]
+    outcome = attempt(lambda: Connection(*meta, version=PROTOCOL_OF_0_2_0).call(request))
+    expect(isinstance(outcome, OSError), f"that release's connection gives {outcome!r}")
     leads = eventually(lambda: "leading volume=0" in lab.log("meta-0"), 20)
     expect(not leads, "meta leads, although its store may have lost changes")
 
 
-@pytest.mark.skipif("CATENA_PREVIOUS_BINARY" not in os.environ, reason="needs the previous release")
-@known_issue("long-append-fails-at-a-rollback")
 def test_a_long_append_outlasts_a_handover_to_the_previous_releases_meta(lab: Lab) -> None:
-    new, lab.binary = lab.binary, os.environ["CATENA_PREVIOUS_BINARY"]
+    new = lab.use_previous_release()
     lab.up(mounts=1)
     for node in "manager-0", "meta-0", *lab.servers(), "mount-0":
         lab.do("upgrade", node, "--binary", new)

@@ -1,4 +1,4 @@
-"""Mounts that buffer no writes, which is the default before Linux 6.18."""
+"""Mounts that buffer no writes, because `syncfs` does not reach them."""
 
 import os
 

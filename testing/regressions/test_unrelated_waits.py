@@ -76,7 +76,6 @@ def test_a_snapshot_does_not_wait_for_that_of_another_tree(lab: Lab) -> None:
     expect(not stalled.has_ended(1), "the snapshot has waited until the other one gave up")
 
 
-@known_issue("dead-host-stops-a-schedule")
 def test_a_schedule_goes_on_after_one_writers_host_has_died(lab: Lab) -> None:
     lab.up()
     (tree := lab.path(0, "tree")).mkdir()

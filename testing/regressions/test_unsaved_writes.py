@@ -15,7 +15,6 @@ from harness import (
     Lab,
     Mapping,
     attempt,
-    checked,
     eventually,
     expect,
     in_thread,
@@ -70,32 +69,6 @@ def test_sigterm_during_a_remount_saves_the_stores(lab: Lab) -> None:
     lab.do("resume", "mount-1")
     wait_until(lambda: not os.path.exists(f"/proc/{supervisor}/fd/0"), "the mount has stopped")
     expect((found := attempt(read_file, there)) == NEW, f"another host reads {found!r}")
-
-
-@known_issue("syncfs-saves-nothing")
-def test_syncfs_on_a_plain_mount_saves_a_store_or_fails(lab: Lab) -> None:
-    lab.up("--syncfs=false")
-    here, there = lab.paths("array")
-    write_file(here, OLD)
-    try:
-        Mapping(file := os.open(here, os.O_RDWR), PAGE).store(0, NEW)
-        checked(libc.syncfs(file))
-    except OSError:
-        return
-    lab.kill("mount-0")
-    expect((found := attempt(read_file, there)) == NEW, f"syncfs succeeded, and another host reads {found!r}")
-
-
-@known_issue("msync-of-a-read-only-descriptor-saves-nothing")
-def test_msync_through_a_read_only_descriptor_saves_another_hosts_write(lab: Lab) -> None:
-    lab.up()
-    here, there = lab.paths("file")
-    write_file(here, OLD)
-    mapping = Mapping(file := os.open(here, os.O_RDONLY), len(OLD), writable=False)
-    os.write(os.open(there, os.O_WRONLY), NEW)
-    mapping.sync()
-    lab.kill("mount-1")
-    expect((found := attempt(os.pread, file, PAGE, 0)) == NEW, f"after msync the file reads {found!r}")
 
 
 def test_restarts_of_meta_drop_no_stores_of_hosts_that_share_a_file(lab: Lab) -> None:

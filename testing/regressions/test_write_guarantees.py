@@ -6,12 +6,12 @@ import errno
 import fcntl
 import functools
 import os
-import re
 import select
 import signal
 import tarfile
 import time
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -20,6 +20,7 @@ from harness import (
     HUNG,
     MIB,
     PAGE,
+    Lab,
     Mapping,
     attempt,
     checked,
@@ -256,8 +257,6 @@ def test_an_operator_may_buffer_without_syncfs_and_is_told_what_that_gives_up(la
 
 
 def up_with_syncfs(lab):
-    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 18):
-        pytest.skip("the kernel passes syncfs on to no FUSE mount")
     if not os.access("/dev/loop-control", os.W_OK):
         pytest.skip("there are no loop devices")
     lab.up()
@@ -479,7 +478,6 @@ def test_a_hole_that_was_punched_after_a_write_across_the_end_outlives_a_crash(l
     expect(found == bytes(50_000), f"the hole has {summary(found)}")
 
 
-@pytest.mark.skip_silent_witnesses
 def test_an_append_does_not_take_effect_after_its_error(lab):
     lab.up()
     logs = [os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND | os.O_SYNC) for path in lab.paths("log")]
@@ -614,21 +612,22 @@ def change_unheard(lab, old, change, hold_reply, release_reply):
     raise AssertionError("the change never reached meta")
 
 
-def remove_for_good(lab, remove):
-    """Meta keeps a file that a silent host may have open, until a call lacks room."""
+def remove_unheard(lab: Lab, remove: Callable[[], object], inode: str) -> None:
+    """Meta keeps a file that a silent host may have open, until that host is forgotten."""
     free_inodes = os.statvfs(lab.path(1)).f_ffree
     remove()
-    lab.admin("quota", "--files", "1")
-    assert isinstance(attempt(os.mkdir, lab.path(1, "no room")), OSError)
-    lab.admin("quota", "--files", "none")
-    wait_until(lambda: os.statvfs(lab.path(1)).f_ffree > free_inodes, "the inode has gone")
+    (silent,) = wait_until(lambda: lab.status()["silent_hosts"], "the host's session has expired")
+    if inode == "gone":
+        lab.admin("forget", "--host", silent["host"])
+        wait_until(lambda: os.statvfs(lab.path(1)).f_ffree > free_inodes, "the inode has gone")
 
 
-def test_a_create_that_is_answered_while_its_host_is_frozen_takes_effect_once(lab):
+@pytest.mark.parametrize("inode", ["kept", "gone"])
+def test_a_create_that_is_answered_while_its_host_is_frozen_takes_effect_once(lab, inode):
     lab.up()
     freeze, thaw = (functools.partial(lab.signal, it, "mount-0") for it in (signal.SIGSTOP, signal.SIGCONT))
     create, there = change_unheard(lab, None, lambda it: os.open(it, os.O_WRONLY | os.O_CREAT), freeze, thaw)
-    remove_for_good(lab, there.unlink)
+    remove_unheard(lab, there.unlink, inode)
     # Host 0 must read the reply before it learns that its session has expired.
     lab.do("cut", "mount-0")
     thaw()
@@ -639,7 +638,8 @@ def test_a_create_that_is_answered_while_its_host_is_frozen_takes_effect_once(la
 
 
 @pytest.mark.parametrize("call", ["truncate", "open"])
-def test_a_truncate_whose_reply_was_lost_spares_the_next_file_of_that_name(lab, call):
+@pytest.mark.parametrize("inode", ["kept", "gone"])
+def test_a_truncate_whose_reply_was_lost_spares_the_next_file_of_that_name(lab, call, inode):
     def empty(path):
         return os.truncate(path, 0) if call == "truncate" else os.open(path, os.O_WRONLY | os.O_TRUNC)
 
@@ -648,7 +648,7 @@ def test_a_truncate_whose_reply_was_lost_spares_the_next_file_of_that_name(lab, 
     heal = functools.partial(lab.do, "heal", "mount-0")
     truncate, there = change_unheard(lab, b"old", empty, cut, heal)
     write_file(lab.path(1, "new"), b"new")
-    remove_for_good(lab, lambda: os.rename(lab.path(1, "new"), there))
+    remove_unheard(lab, lambda: os.rename(lab.path(1, "new"), there), inode)
     heal()
     assert truncate.has_ended(60)
     expect(read_file(there) == b"new", "one call has emptied two files")
@@ -781,79 +781,86 @@ def test_an_outage_of_meta_costs_a_volumes_only_host_nothing(lab):
     expect(outcome is None and sizes == [10] * 4, f"fsync gives {outcome!r}, and other hosts see {sizes}")
 
 
+# A host gives an idle shared lease back after a second. A slower set-up begins again, on a new file.
+FRESH_NAMES = [f"file-{number}" for number in range(10)]
+
+
 def test_writers_of_slices_that_are_cut_off_together_keep_their_writes(lab):
     lab.up(mounts=4)
     write_file(lab.path(3, "other"), b"this host stays connected")
-    descriptors = [os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("file")[:3]]
-    for turn in range(6):
-        began = time.monotonic()
-        for host, descriptor in enumerate(descriptors):
-            os.pwrite(descriptor, b"abc"[host : host + 1] * MIB, (16 * (host + 1) + turn) * MIB)
-    # The lab would cut and heal them one after another, which is slow on a busy machine.
-    lab.signal(signal.SIGSTOP, "mount-0", "mount-1", "mount-2")
-    if time.monotonic() - began > 0.9:
-        pytest.skip("the machine is so slow that a host may have given its idle lease back")
+    for name in FRESH_NAMES:
+        descriptors = [os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths(name)[:3]]
+        for turn in range(6):
+            began = time.monotonic()
+            for host, descriptor in enumerate(descriptors):
+                os.pwrite(descriptor, b"abc"[host : host + 1] * MIB, (16 * (host + 1) + turn) * MIB)
+        # The lab would cut and heal them one after another, which is slow on a busy machine.
+        lab.signal(signal.SIGSTOP, "mount-0", "mount-1", "mount-2")
+        if time.monotonic() - began <= 0.9:
+            break
+        lab.signal(signal.SIGCONT, "mount-0", "mount-1", "mount-2")
+    else:
+        raise AssertionError("the hosts are never frozen in time")
     wait_until(lambda: lab.log("meta-0").count("session has expired") >= 3, "their leases end")
     lab.signal(signal.SIGCONT, "mount-0", "mount-1", "mount-2")
     for host in range(3):
         read_file(lab.path(host, "other"))  # It has rejoined.
     outcomes = [attempt(os.fsync, descriptor) for descriptor in descriptors]
-    found = read_file(lab.path(3, "file"))
+    found = read_file(lab.path(3, name))
     kept = [found.count(letter) / MIB for letter in b"abc"]
     expect(outcomes == [None] * 3 and kept == [6] * 3, f"fsync gives {outcomes}, and MiB kept of 6: {kept}")
 
 
+def freeze_in_a_shared_write(lab, beside=lambda there: None):
+    """Returns host 0's write, host 1's descriptor for the file, and the file's name."""
+    for name in FRESH_NAMES:
+        write_file(lab.path(2, name), b"0" * MIB)
+        here, there = (os.open(path, os.O_RDWR) for path in lab.paths(name)[:2])
+        beside(there)
+        for descriptor in [there, here] * 50:
+            began = time.monotonic()
+            os.pwrite(descriptor, b"1", 5000)
+        for server in lab.servers():
+            lab.do("cut", "mount-0", "--from", server)
+        late = in_thread(os.pwrite, here, b"late", 0).settle(0.05)
+        lab.signal(signal.SIGSTOP, "mount-0")
+        if time.monotonic() - began <= 0.9:
+            return late, there, name
+        lab.do("heal", "mount-0")
+        lab.signal(signal.SIGCONT, "mount-0")
+        late.result()
+    raise AssertionError("the host is never frozen in time")
+
+
 def test_a_frozen_hosts_write_to_a_shared_file_is_not_redone_over_another_hosts(lab):
     lab.up(mounts=3)
-    write_file(lab.path(2, "file"), b"0" * MIB)
-    here, there = (os.open(path, os.O_RDWR) for path in lab.paths("file")[:2])
 
-    def keep_sharing():
+    def keep_sharing(there):
         while True:
             os.pwrite(there, b"2", 6000)
             time.sleep(0.01)
 
-    in_thread(keep_sharing)
-    for descriptor in [there, here] * 50:
-        began = time.monotonic()
-        os.pwrite(descriptor, b"1", 5000)
-    for server in lab.servers():
-        lab.do("cut", "mount-0", "--from", server)
-    late = in_thread(os.pwrite, here, b"late", 0).settle(0.05)
-    lab.signal(signal.SIGSTOP, "mount-0")
-    if time.monotonic() - began > 0.9:
-        pytest.skip("the machine is so slow that the host may have given its idle lease back")
+    late, there, name = freeze_in_a_shared_write(lab, lambda there: in_thread(keep_sharing, there))
     lab.do("cut", "mount-0")
     wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
     os.pwrite(there, b"kept", 0)
     os.fsync(there)
     lab.do("heal", "mount-0")
     lab.signal(signal.SIGCONT, "mount-0")
-    outcome, found = late.outcome(60), read_file(lab.path(2, "file"), 0, 4)
+    outcome, found = late.outcome(60), read_file(lab.path(2, name), 0, 4)
     expect(found == b"kept", f"the frozen host's write gives {outcome!r}, and the file has {found}")
 
 
 def freeze_a_lock_holder_in_a_shared_write(lab):
-    """Returns host 0's write, host 1's descriptor for that file, and host 2's for the locked file."""
+    """Returns what `freeze_in_a_shared_write` does, and host 2's descriptor for the locked file."""
     lab.up(mounts=3)
-    write_file(lab.path(2, "file"), b"0" * MIB)
-    here, there = (os.open(path, os.O_RDWR) for path in lab.paths("file")[:2])
     held, _, wanted = (os.open(path, os.O_RDWR | os.O_CREAT) for path in lab.paths("lock"))
     fcntl.flock(held, fcntl.LOCK_EX)
-    for descriptor in [there, here] * 50:
-        began = time.monotonic()
-        os.pwrite(descriptor, b"1", 5000)
-    for server in lab.servers():
-        lab.do("cut", "mount-0", "--from", server)
-    late = in_thread(os.pwrite, here, b"late", 0).settle(0.05)
-    lab.signal(signal.SIGSTOP, "mount-0")
-    if time.monotonic() - began > 0.9:
-        pytest.skip("the machine is so slow that the host may have given its idle lease back")
-    return late, there, wanted
+    return *freeze_in_a_shared_write(lab), wanted
 
 
 def test_a_frozen_hosts_write_replaces_nothing_that_was_written_after_its_lock_had_passed_on(lab):
-    late, there, wanted = freeze_a_lock_holder_in_a_shared_write(lab)
+    late, there, name, wanted = freeze_a_lock_holder_in_a_shared_write(lab)
     began = time.monotonic()
 
     def keep_sharing(until):
@@ -872,12 +879,12 @@ def test_a_frozen_hosts_write_replaces_nothing_that_was_written_after_its_lock_h
     write.has_ended(1.2)
     lab.do("heal", "mount-0")
     lab.signal(signal.SIGCONT, "mount-0")
-    outcomes, found = (late.outcome(), write.outcome()), attempt(read_file, lab.path(2, "file"), 0, 4)
+    outcomes, found = (late.outcome(), write.outcome()), attempt(read_file, lab.path(2, name), 0, 4)
     expect(found == b"kept", f"the two writes give {outcomes}, and the file has {found}")
 
 
 def test_a_frozen_hosts_write_replaces_nothing_of_a_writer_whose_session_had_expired_too(lab):
-    late, there, wanted = freeze_a_lock_holder_in_a_shared_write(lab)
+    late, there, name, wanted = freeze_a_lock_holder_in_a_shared_write(lab)
     writes, has_lock_passed_on = [], False
 
     def write_on():  # An idle host would give its lease back.
@@ -900,7 +907,7 @@ def test_a_frozen_hosts_write_replaces_nothing_of_a_writer_whose_session_had_exp
     lab.signal(signal.SIGCONT, "mount-0")
     write.result(60)
     lab.do("heal", "mount-0")
-    outcome, found = late.outcome(60), read_file(lab.path(2, "file"), 0, 4)
+    outcome, found = late.outcome(60), read_file(lab.path(2, name), 0, 4)
     expect(found == b"kept", f"the frozen host's write gives {outcome!r}, and the file has {found}")
 
 

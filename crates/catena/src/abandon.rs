@@ -1,15 +1,20 @@
 //! `catena abandon`: declares chains lost when none of their holders will ever return.
 
 use std::collections::BTreeSet;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use catena_types::checksum;
 use catena_wire::manager::{Admin, Status, TargetState, UnavailableChain};
+use catena_wire::meta::{POLL_WAIT, Reply, Request};
 use serde_json::json;
 
-use crate::cluster::Address;
+use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster, TIMEOUT};
 use crate::status;
 use crate::terminal::{Output, plural};
+
+const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -78,9 +83,36 @@ pub fn run(options: &Options) -> Result<()> {
              --listed {code}"
         );
     }
+    let total = BTreeSet::from_iter(status.abandoned.iter().chain(&chains)).len() as u64;
     cluster.order(Admin::Abandon(chains))?;
-    let next = "'catena status --lost-files' lists the files to delete or restore.";
-    report(true, &format!("{losses}\nAbandoned {count}. {next}"))
+    let mut text = format!(
+        "{losses}\nAbandoned {count}. 'catena status --lost-files' lists the files to delete or restore."
+    );
+    for volume in BTreeSet::from_iter(status.metas.iter().filter(|it| it.term.is_some()).map(|it| it.volume))
+    {
+        if let Err(error) = await_leader(&cluster, &status, volume, total) {
+            text += &format!(
+                "\nWarning: syncs and renames of those files may succeed until the leader of volume {volume} has heard of this: {error:#}"
+            );
+        }
+    }
+    // Each leader tells its clients in the answers to their polls.
+    sleep(2 * POLL_WAIT);
+    report(true, &text)
+}
+
+/// Returns once the volume's leader knows of so many abandoned chains. A leader that waits for the lost drives does not answer,
+/// but serves no call either.
+fn await_leader(cluster: &Cluster, status: &Status, volume: u32, total: u64) -> Result<()> {
+    let (leader, deadline) = (cluster.meta(status, volume)?, Instant::now() + LEADER_TIMEOUT);
+    while let Reply::Usage(usage) =
+        leader.call_blocking(&Request::Usage, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??
+        && usage.abandoned_chains.is_some_and(|known| known < total)
+    {
+        ensure!(Instant::now() < deadline, "it gets no chain table");
+        sleep(POLL_WAIT / 4);
+    }
+    Ok(())
 }
 
 /// Stands for all that the operator gives up: the chains, and the copies of each that would be erased.

@@ -27,6 +27,9 @@ pub struct Options {
     /// Accept every file that is in doubt
     #[arg(long)]
     all: bool,
+    /// Also accept files whose chunks end early. Where appends were lost, those bytes may read as zeros from then on
+    #[arg(long)]
+    accept_zeros: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -65,6 +68,16 @@ pub fn run(options: &Options) -> Result<()> {
         list("These files share chunks with those that you named. Name them too, or delete them", unnamed)
     );
     let is_ordered = options.all || !options.path.is_empty();
+    let short =
+        Vec::from_iter(files.iter().filter(|it| !it.absent_bytes.is_empty()).map(|it| absent_bytes(it)));
+    ensure!(
+        !is_ordered || options.accept_zeros || short.is_empty(),
+        "nothing was changed. {}\nReplace or delete those files, or add --accept-zeros",
+        list(
+            "No drive has these bytes. If they were ever written, they are lost, and may read as zeros once accepted",
+            short
+        )
+    );
     if is_ordered {
         // Their doubts end too, and meta must tell their writers.
         let missing = report.findings.iter().filter(|finding| options.all && finding.flaw == Flaw::Missing);
@@ -92,6 +105,17 @@ pub fn run(options: &Options) -> Result<()> {
         "nothing was changed. Replace or delete the files, or add --path or --all to use them as they are"
     );
     Ok(())
+}
+
+fn absent_bytes(file: &Finding) -> String {
+    const MAX_RANGES: usize = 8;
+    let mut ranges = file.absent_bytes.clone();
+    ranges.sort_by_key(|range| range.start);
+    let mut words =
+        Vec::from_iter(ranges.iter().take(MAX_RANGES).map(|it| format!("{} to {}", it.start, it.end)));
+    words.extend((ranges.len() > MAX_RANGES).then(|| "and more, which `catena accept --json` lists".into()));
+    let name = file.path.as_deref().map_or_else(|| format!("inode {}", file.inode), printable);
+    format!("{name}: bytes {}", words.join(", "))
 }
 
 /// The root of each grafted volume, and its place in another volume, both as a list of files has them.

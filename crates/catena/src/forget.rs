@@ -1,4 +1,4 @@
-//! `catena forget`: stops waiting for a server or a drive that is gone, or for a volume that was started by mistake.
+//! `catena forget`: stops waiting for a server, a drive or a client host that is gone, or for a volume that was started by mistake.
 
 use anyhow::{Context, Result};
 use catena_wire::manager::{Admin, Drives};
@@ -7,6 +7,7 @@ use serde_json::json;
 
 use crate::cluster::{Address, Cluster};
 use crate::graft::check_ungrafted;
+use crate::silent_hosts;
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
@@ -21,17 +22,23 @@ pub struct Options {
     /// Leave this volume, which is grafted nowhere, out of the status and of backups until a meta server runs for it again
     #[arg(long, value_name = "N", conflicts_with_all = ["server", "drive"], value_parser = clap::value_parser!(u16).range(1..))]
     volume: Option<u16>,
+    /// Declare this silent client host dead, as `catena status` names it. The deleted files that are kept for it are freed.
+    /// If it returns, its open files give EIO, and its unsynced writes and its locks are lost
+    #[arg(long, value_name = "HOST", conflicts_with_all = ["server", "drive", "volume"])]
+    host: Option<String>,
     #[command(flatten)]
     output: Output,
 }
 
-pub fn run(Options { mut address, server, drive, volume, output }: Options) -> Result<()> {
+pub fn run(Options { mut address, server, drive, volume, host, output }: Options) -> Result<()> {
     if let Some(volume) = volume {
         return forget_volume(&address.connect()?, volume, output);
+    } else if let Some(host) = host {
+        return silent_hosts::forget(&address.connect()?, &host, output);
     }
     let server = server
         .or_else(|| address.take_lone_argument())
-        .context("name a server, or a volume with --volume")?;
+        .context("name a server, or a volume with --volume, or a client host with --host")?;
     forget_drives(&address.connect()?, &Drives { server, drive_number: drive }, output)
 }
 

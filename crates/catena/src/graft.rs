@@ -6,11 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{Client, Config, Lock, LockFamily, LockKind, ROOT};
-use catena_meta::restore::Image;
 use catena_wire::manager::Status;
 use catena_wire::meta::{Name, Reply, Request, VolumeId};
 
-use crate::backup::read_log;
 use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster, volumes};
 use crate::terminal::Output;
 
@@ -92,14 +90,7 @@ pub fn check_ungrafted(cluster: &Cluster, status: &Status, volume: VolumeId) -> 
 pub fn grafts_in(cluster: &Cluster, status: &Status, around: u32) -> Result<Vec<(VolumeId, Name)>> {
     let ask = || -> Result<_> {
         let leader = cluster.meta(status, around)?;
-        match leader.call_blocking(&Request::Grafts, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT) {
-            Ok(answer) => Ok(answer?),
-            // The previous release does not know that request, but its log has the answer.
-            Err(_) => {
-                let mut image = Image::default();
-                read_log(cluster, around, |page| image.add(&page)).map(|()| image.list_grafts())
-            }
-        }
+        Ok(leader.call_blocking(&Request::Grafts, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??)
     };
     let reply =
         ask().with_context(|| format!("nothing was changed: cannot ask volume {around} for its grafts"))?;

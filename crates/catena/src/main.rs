@@ -21,6 +21,7 @@ mod quota;
 mod remount;
 mod rollbacks;
 mod settings;
+mod silent_hosts;
 mod snapshot;
 mod status;
 mod terminal;
@@ -77,7 +78,7 @@ enum Command {
     Doctor(doctor::Options),
     /// Move every copy off a server or a drive, so that it can be removed
     Drain(drives::Drain),
-    /// Declare that a dead server or drive will never return, and rebuild its chains at once
+    /// Declare that a dead server, drive or client host will never return, and stop waiting for it
     Forget(forget::Options),
     /// Add a drive to a running storage server, or remove one
     #[command(subcommand)]
@@ -226,7 +227,7 @@ fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
     let outcome = match command {
         Command::Mount(config) => catena_mount::run(config, &settings.text, notify::ready),
         Command::Remount(options) => remount::run(options),
-        Command::Snapshot(command) => snapshot::run(&command),
+        Command::Snapshot(command) => return snapshot::run(&command),
         Command::Status(options) => return status::run(&options),
         Command::Top(options) => top::run(&options),
         Command::Locate(options) => locate::run(&options),

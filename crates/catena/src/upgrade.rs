@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use catena_lab::poll;
-use catena_meta::check::Depth;
+use catena_meta::check::{Depth, Flaw};
 use catena_types::{Era, Feature};
 use catena_wire::manager::{Admin, Request, Response};
 use catena_wire::upgrade::{NodeKind, RELEASE_REPORT_LIFETIME, Releases};
@@ -56,6 +56,14 @@ fn finalise(address: &Address, output: Output) -> Result<()> {
     let step = Step::begin("Checking every node's release");
     let releases = settled_releases(cluster)?;
     let (before, level) = (releases.format_level, releases.newest_level());
+    let is_first_check = level.allows(Feature::ComparedCopies) && !before.allows(Feature::ComparedCopies);
+    if releases.has_bare_crcs && is_first_check && releases.behind(level).next().is_none() {
+        step.report("reading every copy, because some blocks have no hash".to_owned());
+        cluster.order(Admin::Finalise(Feature::Xxh3Checks.level()))?;
+        compare_copies(address, cluster).context(
+            "the cluster stays at level 5 or 6, because some blocks are from a release that stored no hashes",
+        )?;
+    }
     cluster.order(Admin::Finalise(level))?;
     step.report(format!("waiting for every volume to take up level {level}"));
     let is_in_use = poll(VOLUME_TIMEOUT, || {
@@ -82,6 +90,28 @@ fn finalise(address: &Address, output: Output) -> Result<()> {
         )
     };
     output.report(&json!({ "format_level": level, "was": before }), text)
+}
+
+/// Reading a copy gives its blocks their hashes, by which a later pass compares the copies.
+fn compare_copies(address: &Address, cluster: &Cluster) -> Result<()> {
+    /// A drive may learn of the level late, and leaves a chunk that is being written to the next pass.
+    const MAX_READINGS: usize = 3;
+    for depth in [Depth::Data, Depth::Indexes].repeat(MAX_READINGS) {
+        let report = fsck::check(address, cluster, depth)?;
+        ensure!(
+            !report.findings.iter().any(|finding| matches!(finding.flaw, Flaw::Divergent | Flaw::Corrupt)),
+            "some chunks are corrupt, or differ between their copies; replace the files that `catena fsck --data` lists, \
+             and delete the snapshots that have them"
+        );
+        ensure!(
+            report.unchecked.is_empty(),
+            "some chains did not answer; try again once `catena status` is healthy"
+        );
+        if report.copies_with_crcs == 0 {
+            return Ok(());
+        }
+    }
+    bail!("some copies could not be given their hashes; see that the drives have free space, and try again")
 }
 
 /// A restore at a lower level could not record which chunks it found lost.

@@ -43,6 +43,9 @@ pub enum Event {
     Lease { until: Moment },
     /// A client's read. It is answered by [`Action::Serve`] or [`Action::Refuse`].
     Read { ticket: Ticket, chain_version: ChainVersion, chunk: ChunkId },
+    /// The same, for a reader that needs only the acknowledged writes, and so costs the chain no heirs. If the chain withholds
+    /// reads, meta has said that the members of this version have every write to the chunk.
+    ReadSettled { ticket: Ticket, chain_version: ChainVersion, chunk: ChunkId },
     /// A client's write. It is answered by [`Action::Written`] or [`Action::Refuse`].
     Write { ticket: Ticket, chain_version: ChainVersion, write: Write, payload: Payload },
     /// A message from another replica of the chain.

@@ -12,7 +12,7 @@ use catena_types::{
 use crate::replica::Step;
 use crate::{Action, Replica, Stage, Ticket};
 
-const MAX_QUEUED_WRITES: usize = 1024;
+pub(crate) const MAX_QUEUED_WRITES: usize = 1024;
 /// A copy that has missed more writes to a chunk than this must fetch it whole.
 const REMEMBERED_OVERWRITES: usize = 32;
 /// Older writes are merged into this many ranges, which still show most blocks of an old copy to be good for a repair.

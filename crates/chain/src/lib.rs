@@ -21,7 +21,8 @@
 //! 3. **Committed means durable everywhere,** because the commit has passed every member. A member that
 //!    it has not passed knows that the write is committed nowhere: the chunk is still *clean* there.
 //! 4. **Leases.** A replica answers only under a lease, and the manager removes no member whose lease
-//!    may still run. So no commit can bypass a replica that is answering.
+//!    may still run. While no manager answers, the members give each other their leases ([`Lease`]).
+//!    Either way, no commit can bypass a replica that is answering.
 //! 5. **One version at a time.** A replica handles a message only at the sender's chain version.
 //!
 //! `head` orders writes, `propagate` carries them down the chain, `read` answers reads, and `join` and
@@ -30,7 +31,9 @@
 mod earlier_writers;
 mod event;
 mod head;
+mod invariants;
 mod join;
+mod lease;
 mod message;
 mod orphan;
 mod propagate;
@@ -39,6 +42,7 @@ mod replica;
 mod source;
 
 pub use event::{Action, Event, Index, Ticket};
+pub use lease::{Lease, Renewal};
 pub use message::{CopyScope, Envelope, Message, Stage};
 pub use orphan::{Fate, Verdict};
 pub use replica::{Limits, Replica, TICK};

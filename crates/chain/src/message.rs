@@ -1,9 +1,10 @@
 //! What replicas say to each other. Only `Stage` and `Copy` come with a payload.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use catena_types::{
-    ChainId, ChainVersion, Check, ChunkId, ChunkState, Patch, Payload, RangeDigest, TargetId, Version,
+    Chain, ChainId, ChainVersion, Check, ChunkId, ChunkState, Patch, Payload, RangeDigest, TargetId, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -137,4 +138,25 @@ pub enum Message {
     Confirm { nonce: u64, chunk: ChunkId },
     /// The reply to `Fetch` that carries the chunk. `state` is `None` if the source does not have the chunk.
     Copy { nonce: u64, chunk: ChunkId, state: Option<ChunkState>, scope: CopyScope },
+
+    // Between the leases of the write path, while no manager answers.
+    /// Asks for a promise at this version. `asked` is the sender's clock, and `restores` is from its [`crate::Renewal`].
+    AskPromise {
+        chain: Box<Chain>,
+        #[serde(with = "catena_types::as_pair")]
+        asked: Duration,
+        restores: u32,
+    },
+    /// The reply to `AskPromise`.
+    Promise {
+        #[serde(with = "catena_types::as_pair")]
+        asked: Duration,
+    },
+}
+
+impl Message {
+    /// Whether the driver must pass it to the [`crate::Lease`], and not to the replica.
+    pub fn is_for_lease(&self) -> bool {
+        matches!(self, Self::AskPromise { .. } | Self::Promise { .. })
+    }
 }

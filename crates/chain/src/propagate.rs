@@ -85,6 +85,10 @@ impl Pending {
         self.is_orphan() && self.durable && !self.aborting
     }
 
+    pub fn has_passed_commit_early(&self) -> bool {
+        !self.is_orphan() && self.commit_passed && !(self.durable && self.commit_arrived)
+    }
+
     pub fn is_dirty(&self) -> bool {
         self.commit_passed && !self.aborting
     }

@@ -55,6 +55,31 @@ impl Replica {
         }
     }
 
+    pub(crate) fn read_settled(
+        &mut self,
+        step: &mut Step,
+        ticket: Ticket,
+        chain_version: ChainVersion,
+        chunk: ChunkId,
+    ) {
+        // Every acknowledgement passes this member, which commits first. Only an orphan may have lost that commit.
+        let is_unacknowledged = self.pending.get(&chunk).is_some_and(|pending| !pending.is_orphan());
+        match self.may_serve_settled(step.now, chain_version) {
+            Err(refusal) => step.refuse(ticket, refusal),
+            Ok(()) if !self.chain.withholds_reads && is_unacknowledged => {
+                let committed = step.index.state(chunk);
+                serve(step, ticket, chunk, committed.as_ref())
+            }
+            Ok(()) if !self.chain.withholds_reads => self.read(step, ticket, chain_version, chunk),
+            Ok(()) if self.pending.contains_key(&chunk) => step.refuse(ticket, Refusal::Unavailable),
+            Ok(()) => match step.index.state(chunk).filter(|state| !state.deleted) {
+                // Only all the holders together can say that a chunk is lost.
+                None => step.refuse(ticket, Refusal::Unavailable),
+                committed => serve(step, ticket, chunk, committed.as_ref()),
+            },
+        }
+    }
+
     /// The tail leaves out chunks that are dirty even there: a live joiner may have committed them, and
     /// may already be serving them as the tail of the next chain version.
     pub(crate) fn on_query(&mut self, step: &mut Step, asker: Member, nonce: u64, chunks: Vec<ChunkId>) {

@@ -128,6 +128,9 @@ impl Replica {
             Event::Chain(chain) => self.apply_chain(step, chain),
             Event::Lease { until } => self.lease_until = until,
             Event::Read { ticket, chain_version, chunk } => self.read(step, ticket, chain_version, chunk),
+            Event::ReadSettled { ticket, chain_version, chunk } => {
+                self.read_settled(step, ticket, chain_version, chunk)
+            }
             Event::Write { ticket, chain_version, write, payload } => {
                 self.write(step, chain_version, QueuedWrite { ticket, write, payload });
             }
@@ -139,6 +142,9 @@ impl Replica {
             Event::Tick => self.tick(step),
         }
         self.continue_join(step);
+        if catena_types::checks_invariants() {
+            self.check_invariants();
+        }
         std::mem::take(&mut step.actions)
     }
 
@@ -158,12 +164,18 @@ impl Replica {
 
     /// Whether this replica may answer a client that knows `chain_version`.
     pub fn may_serve(&self, now: Moment, chain_version: ChainVersion) -> Result<(), Refusal> {
+        self.may_serve_settled(now, chain_version)?;
+        if self.chain.withholds_reads { Err(Refusal::Unavailable) } else { Ok(()) }
+    }
+
+    /// The same, for an [`Event::ReadSettled`].
+    pub fn may_serve_settled(&self, now: Moment, chain_version: ChainVersion) -> Result<(), Refusal> {
         if chain_version < self.chain.version {
             return Err(Refusal::NewerChain(Box::new(self.chain.clone())));
         }
         let leased = now < self.lease_until || Bug::NoLeaseCheck.is_on();
         let current = chain_version == self.chain.version && leased;
-        let is_fit = self.installing.is_empty() && !self.per_version.broken && !self.chain.withholds_reads;
+        let is_fit = self.installing.is_empty() && !self.per_version.broken;
         if current && self.is_member() && is_fit { Ok(()) } else { Err(Refusal::Unavailable) }
     }
 

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use catena_types::{Chain, ChainId, Member};
 use catena_wire::storage::{Request, Response, Route};
 use catena_wire::{Lane, Opening};
@@ -46,7 +47,7 @@ pub struct Call<'a> {
     /// `None` once it has been queued on the lane.
     request: Option<Request>,
     /// What is left to send after the request. `None` once everything has been sent.
-    unsent: Option<&'a [u8]>,
+    unsent: Option<Bytes>,
     last_progress: Instant,
     began: Instant,
     is_large: bool,
@@ -54,19 +55,53 @@ pub struct Call<'a> {
     held_up_since: Option<Instant>,
 }
 
+/// A [`Call`] that has no bytes to send, and borrows nothing.
+pub struct PausedCall {
+    address: SocketAddr,
+    chain: Option<ChainId>,
+    link: Link,
+    request: Option<Request>,
+    is_sent: bool,
+}
+
+impl PausedCall {
+    /// The pause does not count as the server's silence.
+    pub fn resume(self, shared: &Shared) -> Call<'_> {
+        let (Self { address, chain, link, request, is_sent }, began) = (self, Instant::now());
+        let unsent = (!is_sent).then(Default::default);
+        Call {
+            shared,
+            address,
+            chain,
+            link,
+            request,
+            unsent,
+            last_progress: began,
+            began,
+            is_large: false,
+            held_up_since: None,
+        }
+    }
+}
+
 impl<'a> Call<'a> {
-    pub fn start(
+    pub fn start(shared: &'a Shared, address: SocketAddr, request: Request) -> io::Result<Self> {
+        Self::start_with(shared, address, request, Bytes::new())
+    }
+
+    /// For a request that `bytes` follow.
+    pub fn start_with(
         shared: &'a Shared,
         address: SocketAddr,
         request: Request,
-        bytes: &'a [u8],
+        bytes: Bytes,
     ) -> io::Result<Self> {
         let link = match shared.lanes.take_idle(address) {
             Some(lane) => Link::Open(lane),
             None => Link::Opening(shared.lanes.open(address)?),
         };
-        let (chain, request, unsent) = (request.route().map(|route| route.chain), Some(request), Some(bytes));
         let (began, is_large) = (Instant::now(), bytes.len() >= LARGE_BYTES);
+        let (chain, request, unsent) = (request.route().map(|route| route.chain), Some(request), Some(bytes));
         Ok(Self {
             shared,
             address,
@@ -100,7 +135,7 @@ impl<'a> Call<'a> {
         }
         if let Some(unsent) = &mut self.unsent {
             let before = unsent.len();
-            let done = lane.try_send(unsent)?;
+            let done = lane.try_lend(unsent)?;
             if unsent.len() < before {
                 self.last_progress = Instant::now();
             }
@@ -123,6 +158,18 @@ impl<'a> Call<'a> {
             self.last_progress = Instant::now();
         }
         Ok(received)
+    }
+
+    /// As [`Self::try_receive_bytes`], for up to so many bytes that nobody wants.
+    pub fn try_discard(&mut self, bytes: usize) -> io::Result<usize> {
+        let Link::Open(lane) = &mut self.link else { return Ok(0) };
+        lane.try_discard(bytes)
+    }
+
+    /// For a read.
+    pub fn pause(self) -> PausedCall {
+        let Self { address, chain, link, request, unsent, .. } = self;
+        PausedCall { address, chain, link, request, is_sent: unsent.is_none() }
     }
 
     /// What to poll after a `try_` method has made no progress.
@@ -168,10 +215,15 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// As [`Self::finish`], and tells the server that it may reuse the memory that it sent the answer from.
-    pub fn finish_with_ack(mut self) {
+    /// As [`Self::finish`], and tells a server that `wants_ack` that it may reuse the memory that it sent the answer from.
+    pub fn finish_read(mut self, wants_ack: bool) {
         let Link::Open(lane) = &mut self.link else { return };
-        if lane.queue(&Request::Ack).and_then(|()| lane.try_send(&mut &[][..])).is_ok_and(|is_sent| is_sent) {
+        if !wants_ack
+            || lane
+                .queue(&Request::Ack)
+                .and_then(|()| lane.try_send(&mut &[][..]))
+                .is_ok_and(|is_sent| is_sent)
+        {
             self.finish();
         }
     }

@@ -1,9 +1,11 @@
 //! How long a call may stall.
 
 use std::fmt::Display;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use catena_types::{FilePart, Moment};
+use catena_os::clock;
+use catena_types::{ChunkId, FilePart, Moment};
 pub(crate) use catena_wire::Backoff;
 
 use crate::{Arbiter, Error, Relay};
@@ -15,13 +17,15 @@ pub(crate) const TICK: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy)]
 pub struct Deadline<'a> {
     at: Instant,
-    cancelled: &'a dyn Fn() -> bool,
+    pub(crate) cancelled: &'a dyn Fn() -> bool,
     pub(crate) was_leased_at: &'a dyn Fn(Moment) -> bool,
     pub(crate) waits_for_copies: bool,
     pub(crate) accepts_one_copy: bool,
     pub(crate) relay: Option<&'a dyn Relay>,
     pub(crate) part: FilePart,
     pub(crate) arbiter: Option<&'a dyn Arbiter>,
+    /// Gets a read's checksum mismatches, which are then neither logged nor counted.
+    pub(crate) on_mismatch: Option<&'a dyn Fn(ChunkId, SocketAddr)>,
 }
 
 impl Default for Deadline<'_> {
@@ -43,12 +47,13 @@ impl<'a> Deadline<'a> {
             relay: None,
             part: FilePart::default(),
             arbiter: None,
+            on_mismatch: None,
         }
     }
 
     /// Like [`Self::until`], counted from now.
     pub fn within(limit: Duration) -> Self {
-        Self::until(Instant::now() + limit)
+        Self::until(clock::now() + limit)
     }
 
     /// Ends the call with [`Error::Cancelled`] once `cancelled` is true. It is asked on the calling thread,
@@ -91,7 +96,7 @@ impl<'a> Deadline<'a> {
     pub(crate) fn check(&self, awaited: impl Display) -> Result<(), Error> {
         if (self.cancelled)() {
             Err(Error::Cancelled)
-        } else if Instant::now() >= self.at {
+        } else if clock::now() >= self.at {
             Err(Error::TimedOut(awaited.to_string()))
         } else {
             Ok(())

@@ -8,11 +8,15 @@
 //!   has nothing in doubt from that rollback.
 //! - No read or partial write reports a chunk in doubt as absent. The copies that are away may have it.
 //! - A verdict covers no read from an earlier version of the chain than it was given for. A merge may lie in between.
+//!
+//! A chain that withholds reads after a power cut serves a chunk only if the volume says that it is *settled* there.
 
-use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use catena_types::{Chain, ChainId, ChainVersion, ChunkId, Era, Operation};
+use catena_os::collections::HashMap;
+use catena_os::{clock, thread};
+use catena_types::{Chain, ChainId, ChainVersion, ChunkId, Era, Feature, Operation};
 use catena_wire::meta::{DoubtQuery, Verdict, VolumeId};
 
 use crate::deadline::Backoff;
@@ -21,6 +25,8 @@ use crate::{ChunkClient, Deadline, Error, Outcome, Piece, Shared, read};
 
 const MAX_CLEARED: usize = 1 << 17;
 const PAUSE_WHEN_OUTDATED: Duration = Duration::from_millis(50);
+const MIN_INQUIRY_PAUSE: Duration = Duration::from_millis(100);
+const MAX_INQUIRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// A way to ask a chunk's volume.
 pub trait Arbiter {
@@ -29,6 +35,12 @@ pub trait Arbiter {
 
     /// The latest era in which the volume is known to be. A restore may reopen doubts, so it ends every verdict.
     fn era(&self, volume: VolumeId) -> Era;
+
+    /// Whether the members of a chain that withholds reads have every write to the chunk. After `false` the caller may retry.
+    /// Meta cannot tell while [`Gate::SettledFiles`](catena_types::Gate::SettledFiles) is shut, and is not asked.
+    fn is_settled(&self, _query: DoubtQuery, _is_wanted: &dyn Fn() -> bool) -> bool {
+        false
+    }
 }
 
 /// What a verdict has cleared on one chain.
@@ -36,6 +48,8 @@ pub trait Arbiter {
 pub enum Subject {
     Volume(VolumeId),
     Chunk(ChunkId),
+    /// For exactly one version of the chain.
+    Settled(ChunkId),
 }
 
 /// The version of the chain for which each subject was found clear. That holds until the chain's next rollback.
@@ -51,6 +65,52 @@ impl ChunkClient {
     pub fn rolled_back_chains(&self) -> Vec<(ChainId, ChainVersion)> {
         self.0.table.view().rolled_back.iter().map(|(&chain, &version)| (chain, version)).collect()
     }
+
+    /// The chains that withhold reads, each with its latest known version.
+    pub fn withholding_chains(&self) -> BTreeMap<ChainId, ChainVersion> {
+        self.0.table.view().withholding.clone()
+    }
+}
+
+/// One read's questions about a chunk whose chain withholds reads.
+#[derive(Default)]
+pub struct Inquiry {
+    /// The version of the chain that may serve the chunk.
+    pub settled_at: Option<ChainVersion>,
+    next: Option<(Instant, Duration)>,
+}
+
+impl Inquiry {
+    /// Asks the volume if that is due. Returns whether the chunk has just turned out to be settled.
+    pub fn pursue(&mut self, shared: &Shared, chain: &Chain, chunk: ChunkId, deadline: Deadline<'_>) -> bool {
+        let (version, key, now) = (chain.version, (chain.id, Subject::Settled(chunk)), clock::now());
+        let is_supported = || shared.table.level().level().is_some_and(|it| it.allows(Feature::SettledFiles));
+        let Some(arbiter) = deadline.arbiter.filter(|_| is_supported()) else { return false };
+        if self.settled_at == Some(version) || self.next.is_some_and(|(at, _)| now < at) {
+            return false;
+        }
+        // A restore may bring back a file that names other bytes, so it ends every answer.
+        let given = (arbiter.era(VolumeId::of(chunk.inode)), version);
+        // The caller's other pieces wait meanwhile, and so does this one if the chain recovers.
+        let is_wanted = || clock::since(now) < MAX_INQUIRY_PAUSE && deadline.check("meta").is_ok();
+        let is_known = shared.cleared.read().get(&key) == Some(&given);
+        if !is_known && !arbiter.is_settled(DoubtQuery::new(chain.id, version, chunk), &is_wanted) {
+            let pause = self.next.map_or(MIN_INQUIRY_PAUSE, |(_, pause)| MAX_INQUIRY_PAUSE.min(2 * pause));
+            self.next = Some((clock::now() + pause, pause));
+            return false;
+        }
+        record_cleared(shared, key, given);
+        self.settled_at = Some(version);
+        true
+    }
+}
+
+fn record_cleared(shared: &Shared, key: (ChainId, Subject), given: (Era, ChainVersion)) {
+    let mut cleared = shared.cleared.write();
+    if cleared.len() >= MAX_CLEARED {
+        cleared.clear();
+    }
+    cleared.insert(key, given);
 }
 
 /// Calls `fetch` until it has read the pieces from chain versions that the verdicts cover. Fails with [`Error::InDoubt`]
@@ -146,15 +206,11 @@ fn verdict(shared: &Shared, query: DoubtQuery, deadline: Deadline<'_>) -> Result
             Some(in_doubt) => return Ok(in_doubt),
             None => {
                 check()?;
-                std::thread::sleep(backoff.next_pause());
+                thread::sleep(backoff.next_pause());
                 continue;
             }
         };
-        let mut cleared = shared.cleared.write();
-        if cleared.len() >= MAX_CLEARED {
-            cleared.clear();
-        }
-        cleared.insert((query.chain, subject), (era, query.version));
+        record_cleared(shared, (query.chain, subject), (era, query.version));
     }
     Ok(Verdict::ChunkIsClear)
 }

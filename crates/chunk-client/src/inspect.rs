@@ -36,6 +36,7 @@ impl ChunkClient {
                 cached_version: None,
                 verify: false,
                 is_hot: false,
+                is_settled: false,
             })
         };
         let parse = |response| match response {
@@ -63,8 +64,7 @@ impl ChunkClient {
                 .take_while(|((target, _), member)| *target == member.target);
             answers.truncate(still_valid.count());
             for &member in chain.members.iter().skip(answers.len()) {
-                let Ok(call) = Call::start(shared, member.address, request(route(&chain, member)), &[])
-                else {
+                let Ok(call) = Call::start(shared, member.address, request(route(&chain, member))) else {
                     break;
                 };
                 let CallOutcome::Answered(response) = call.complete(deadline, || true)? else { break };

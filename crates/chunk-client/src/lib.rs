@@ -9,7 +9,9 @@ mod counters;
 mod deadline;
 mod doubts;
 mod error;
+mod extensions;
 mod inspect;
+mod laggards;
 mod link_permits;
 mod list;
 mod liveness;
@@ -17,14 +19,16 @@ mod load;
 mod placement;
 mod read;
 mod relay;
+pub mod simulated;
 mod slow_links;
 mod table;
+mod together;
 mod witnesses;
 mod write;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use catena_types::{Chain, ChainId, ChunkId, Epoch, FormatLevel, InodeId, Operation, Payload, Version};
@@ -37,13 +41,15 @@ pub use counters::Counters;
 pub use deadline::Deadline;
 pub use doubts::Arbiter;
 pub use error::Error;
+pub use extensions::Extension;
 use parking_lot::{Mutex, RwLock};
 pub use read::coalesce::coalescer;
-pub use read::{Outcome, Piece};
+pub use read::{Ahead, Outcome, Piece};
 pub use relay::Relay;
 pub use witnesses::WitnessCalls;
 
 use crate::backlog::Backlog;
+use crate::laggards::Laggards;
 use crate::link_permits::LinkPermits;
 use crate::liveness::Liveness;
 use crate::load::Load;
@@ -57,6 +63,8 @@ use crate::write::WritePermits;
 pub struct ChunkClient(Arc<Shared>);
 
 struct Shared {
+    /// For background tasks.
+    itself: Weak<Self>,
     table: Table,
     lanes: LanePool,
     liveness: Liveness,
@@ -64,11 +72,13 @@ struct Shared {
     backlog: Mutex<Backlog>,
     slow_links: Mutex<SlowLinks>,
     recent: Mutex<read::Recent>,
+    crowd: read::Crowd,
     /// Calls to `read` in progress.
     reads: AtomicUsize,
     coalesced_ranges: Mutex<read::CoalescedRanges>,
     write_permits: WritePermits,
     link_permits: LinkPermits,
+    laggards: Mutex<Laggards>,
     relay_history: relay::RelayHistory,
     repairs: read::Repairs,
     cleared: RwLock<doubts::Cleared>,
@@ -85,7 +95,8 @@ impl ChunkClient {
     pub fn reporting_as(reporter: Reporter, endpoint: &Endpoint, managers: &[SocketAddr]) -> Self {
         let lanes = LanePool::new(endpoint);
         let manager = LeaderClient::new(endpoint, managers);
-        Self(Arc::new(Shared {
+        Self(Arc::new_cyclic(|itself| Shared {
+            itself: itself.clone(),
             table: Table::follow(manager.clone(), reporter),
             liveness: Liveness::new(lanes.clone(), manager),
             lanes,
@@ -93,10 +104,12 @@ impl ChunkClient {
             backlog: Mutex::default(),
             slow_links: Mutex::default(),
             recent: Mutex::default(),
+            crowd: read::Crowd::default(),
             reads: AtomicUsize::new(0),
             coalesced_ranges: Mutex::default(),
             write_permits: WritePermits::new(),
             link_permits: LinkPermits::default(),
+            laggards: Mutex::default(),
             relay_history: relay::RelayHistory::default(),
             repairs: read::Repairs::default(),
             cleared: RwLock::default(),
@@ -219,6 +232,23 @@ impl ChunkClient {
     /// Whether another chain has room and looks healthier. If none does, moving a slow write would only repeat it.
     pub fn has_better_alternative(&self, chain: ChainId) -> bool {
         placement::has_better_alternative(&self.0, chain)
+    }
+
+    /// Whether the chain has a member, but takes no writes until another copy has been made or compared.
+    pub fn lacks_copies(&self, chain: ChainId) -> bool {
+        self.chain(chain).is_some_and(|chain| !chain.members.is_empty() && !chain.takes_writes())
+    }
+
+    /// If `chain` [lacks copies](Self::lacks_copies), another that takes writes and is not `barred`.
+    pub fn substitute_for(&self, chain: ChainId, barred: &[ChainId]) -> Option<ChainId> {
+        let other = self.lacks_copies(chain).then(|| self.choose_chains(1, barred).pop())??;
+        (other != chain && !self.lacks_copies(other) && !self.has_gone_silent(other)).then_some(other)
+    }
+
+    /// For how long this client has known the chain's present version.
+    pub fn unchanged_for(&self, chain: ChainId) -> Duration {
+        let learned_at = self.0.table.view().learned_at(chain);
+        catena_types::Moment::now() - learned_at
     }
 
     /// Whether even pings have lately been slow, which means that links are saturated. A hedge would then delay

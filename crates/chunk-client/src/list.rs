@@ -18,6 +18,11 @@ pub fn list(
     limit: u32,
     deadline: Deadline<'_>,
 ) -> Result<Vec<ChunkId>, Error> {
+    if let Some(chains) = crate::simulated::chains() {
+        return crate::simulated::retry(shared, id, deadline, |chain, pause| {
+            chains.list(chain, after, limit, pause)
+        });
+    }
     let mut backoff = Backoff::default();
     loop {
         let chain = shared.table.wait_for_chain(id, deadline)?;
@@ -32,7 +37,7 @@ pub fn list(
         for member in members {
             let request =
                 Request::List { route: route(&chain, member), after, limit: limit.clamp(1, MAX_LISTED) };
-            let Ok(call) = Call::start(shared, member.address, request, &[]) else { continue };
+            let Ok(call) = Call::start(shared, member.address, request) else { continue };
             match call.complete(deadline, || true)? {
                 CallOutcome::Answered(Response::Listed(chunks)) => return Ok(chunks),
                 CallOutcome::Answered(Response::Refused(Refusal::NewerChain(newer))) => {

@@ -192,13 +192,18 @@ impl Load {
             (((1.0 + ahead) * slowness * 2.0) as u64, !is_home, target.last_chosen)
         };
         let chosen = *candidates.iter().min_by_key(rank)?;
+        self.begin_read_at(chosen, bytes, now);
+        Some(chosen)
+    }
+
+    /// As [`Self::begin_read`], where there is no choice.
+    pub fn begin_read_at(&mut self, id: TargetId, bytes: usize, now: Instant) {
         self.choices += 1;
-        let target = self.targets.entry(chosen).or_default();
+        let target = self.targets.entry(id).or_default();
         target.last_chosen = self.choices;
         target.reads += 1;
         target.unanswered_since.get_or_insert(now);
-        target.read_units += units;
-        Some(chosen)
+        target.read_units += read_units(bytes);
     }
 
     /// Must be called once for every `begin_read`, whether or not the read succeeded.

@@ -1,11 +1,11 @@
 //! Chooses chains for new data.
 
-use std::collections::{HashMap, HashSet};
-use std::net::SocketAddr;
+use std::cell::Cell;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use catena_types::{Chain, ChainId, TargetId};
+use catena_types::{Chain, ChainId, Member, TargetId};
 
 use crate::liveness::LivenessState;
 use crate::{Shared, relay};
@@ -32,6 +32,9 @@ pub fn looks_healthy(shared: &Shared, id: ChainId) -> bool {
 }
 
 pub fn has_gone_silent(shared: &Shared, id: ChainId) -> bool {
+    if let Some(chains) = crate::simulated::chains() {
+        return chains.has_gone_silent(id);
+    }
     let (Some(chain), now) = (shared.table.chain(id), Instant::now()) else { return false };
     // A hedge to another chain would only be relayed through meta too.
     let is_relayed = shared.relay_history.works() && relay::is_out_of_reach(shared, &chain);
@@ -60,11 +63,15 @@ pub fn choose(shared: &Shared, count: usize, excluded: &[ChainId]) -> Vec<ChainI
     let candidates: Vec<_> = rated.into_iter().filter(|it| Some(it.0) == best).map(|it| it.1).collect();
 
     let excluded = excluded.iter().filter_map(|&id| shared.table.chain(id));
-    let excluded: HashSet<_> = excluded.flat_map(|chain| targets(&chain).collect::<Vec<_>>()).collect();
+    let excluded = Vec::from_iter(excluded.flat_map(|chain| Vec::from_iter(chain.write_path())));
     let load = shared.load.lock();
-    let target_load =
-        |id| (id, u64::from(load.writes_in_progress(id)) + if excluded.contains(&id) { 1000 } else { 0 });
-    let loads = candidates.iter().flat_map(|chain| targets(chain)).map(target_load).collect();
+    // What made the excluded chains late may be a drive, or the link that it shares with its server's other drives.
+    let target_load = |member: Member| {
+        let shared_parts =
+            excluded.iter().map(|it| u64::from(it.address == member.address) + u64::from(*it == member));
+        (member.target, u64::from(load.writes_in_progress(member.target)) + 1000 * shared_parts.sum::<u64>())
+    };
+    let loads = candidates.iter().flat_map(|chain| chain.write_path()).map(target_load).collect();
     drop(load);
     spread(candidates, loads, count)
 }
@@ -91,7 +98,7 @@ fn targets(chain: &Chain) -> impl Iterator<Item = TargetId> {
 /// Chains that take writes, in random order.
 fn rate_sample(shared: &Shared, size: usize, excluded: &[ChainId]) -> Vec<(Rating, Arc<Chain>)> {
     let (total, now) = (shared.table.view().chain_count() as usize, Instant::now());
-    let sample = rand::seq::index::sample(&mut rand::rng(), total, size.min(total));
+    let sample = rand::seq::index::sample(&mut catena_os::rng(), total, size.min(total));
     let ids = sample.into_iter().map(|index| ChainId(index as u32)).filter(|id| !excluded.contains(id));
     let chains = ids.filter_map(|id| shared.table.chain(id));
     chains.filter_map(|chain| Some((rating(shared, &chain, now)?, chain))).collect()
@@ -102,12 +109,16 @@ fn rating(shared: &Shared, chain: &Chain, now: Instant) -> Option<Rating> {
     if chain.members.len() < usize::from(chain.min_copies.max(1)) {
         return None;
     }
-    if chain.write_path().any(|member| shared.liveness.state(member.address, now) >= LivenessState::Silent) {
+    let is_silent = |member: Member| shared.liveness.state(member.address, now) >= LivenessState::Silent;
+    if !chain.unreconciled.is_empty() || chain.write_path().any(is_silent) {
         return Some(Rating::Silent);
     }
     // New data on a chain that is short of a copy is less safe, and is more for its repair to copy.
     let is_short = chain.members.len() < shared.table.view().median_copies();
-    let avoided = is_short || is_avoided(shared, chain);
+    let lags = chain.write_path().any(|it| {
+        shared.laggards.lock().contains(it.address, now) || shared.slow_links.lock().is_slow(it.address, now)
+    });
+    let avoided = is_short || lags || is_avoided(shared, chain);
     let load = shared.load.lock();
     Some(if load.is_full(chain.id, now) {
         Rating::Full
@@ -120,19 +131,24 @@ fn rating(shared: &Shared, chain: &Chain, now: Instant) -> Option<Rating> {
 
 /// Repeatedly takes the chain whose busiest target is least loaded, and among those the one whose servers have been
 /// taken least often: a server's drives share its link.
-fn spread(mut candidates: Vec<Arc<Chain>>, mut loads: HashMap<TargetId, u64>, count: usize) -> Vec<ChainId> {
-    let mut taken: HashMap<SocketAddr, u64> = HashMap::new();
+fn spread(candidates: Vec<Arc<Chain>>, loads: HashMap<TargetId, u64>, count: usize) -> Vec<ChainId> {
+    // A file's first chunk waits for this, and each candidate is weighed `count` times. So members are looked up only once.
+    let loads: HashMap<_, _> = loads.into_iter().map(|(id, load)| (id, Cell::new(load))).collect();
+    let servers = candidates.iter().flat_map(|chain| chain.write_path());
+    let taken: HashMap<_, _> = servers.map(|member| (member.address, Cell::new(0))).collect();
+    let counts_of = |chain: &Arc<Chain>| {
+        (chain.id, Vec::from_iter(chain.write_path().map(|it| [&loads[&it.target], &taken[&it.address]])))
+    };
+    let mut candidates = Vec::from_iter(candidates.iter().map(counts_of));
     let next = || {
-        let cost = |chain: &Chain| {
-            let loads = || targets(chain).map(|id| loads[&id]);
-            let servers_taken: u64 = chain.write_path().filter_map(|member| taken.get(&member.address)).sum();
-            (loads().max(), servers_taken + loads().sum::<u64>())
+        let cost = |counts: &[[&Cell<u64>; 2]]| {
+            let sum: u64 = counts.as_flattened().iter().map(|count| count.get()).sum();
+            (counts.iter().map(|[load, _]| load.get()).max(), sum)
         };
-        let (index, _) = candidates.iter().enumerate().min_by_key(|(_, chain)| cost(chain))?;
-        let chain = candidates.swap_remove(index);
-        targets(&chain).for_each(|id| *loads.entry(id).or_default() += 1);
-        chain.write_path().for_each(|member| *taken.entry(member.address).or_default() += 1);
-        Some(chain.id)
+        let (index, _) = candidates.iter().enumerate().min_by_key(|(_, (_, counts))| cost(counts))?;
+        let (id, counts) = candidates.swap_remove(index);
+        counts.as_flattened().iter().for_each(|count| count.update(|it| it + 1));
+        Some(id)
     };
     std::iter::from_fn(next).take(count).collect()
 }

@@ -138,15 +138,15 @@ pub(crate) fn deliver(
         return None;
     }
     let (request, bytes, deadline) = match write {
-        None => (Request::Ping, &[][..], Deadline::within(PING_TIMEOUT)),
+        None => (Request::Ping, bytes::Bytes::new(), Deadline::within(PING_TIMEOUT)),
         Some(relayed) if !is_well_formed(relayed) => return None,
         Some(RelayedWrite { write, checksums, bytes, checks }) => (
             Request::Write { route, write: *write, checksums: checksums.clone(), checks: checks.clone() },
-            &bytes[..],
+            bytes.clone(),
             deadline,
         ),
     };
-    match Call::start(shared, address, request, bytes).ok()?.complete(deadline, || head().is_some()) {
+    match Call::start_with(shared, address, request, bytes).ok()?.complete(deadline, || head().is_some()) {
         Ok(CallOutcome::Answered(response)) => Some(response),
         _ => None,
     }

@@ -5,21 +5,24 @@
 //! While no manager answers, the client keeps using the copy that it has.
 //!
 //! After a large failure the deltas of thousands of clients queue at the manager. So a call that is stuck does
-//! not wait for them: the manager is asked for that one chain.
+//! not wait for them: the manager is asked for that one chain, and answers when it changes.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use catena_os::collections::{HashMap, HashSet};
+use catena_os::{clock, thread};
 use catena_types::{Chain, ChainId, ChainVersion, FormatLevel, Moment, TargetId};
+use catena_wire::LeaderClient;
 use catena_wire::chain_table::{ChainTable, Row};
-use catena_wire::manager::{self, MAX_CHAINS_ASKED, Manager, PackedChain, Request, Response, Space};
+use catena_wire::manager::{
+    self, CHAINS_WAIT, MAX_CHAINS_ASKED, Manager, PackedChain, Request, Response, Space,
+};
+use catena_wire::task::{self, sleep, timeout};
 use catena_wire::upgrade::{LevelFollower, Reporter};
-use catena_wire::{LeaderClient, runtime};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
-use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
 
 use crate::deadline::{Backoff, TICK};
 use crate::{Deadline, Error};
@@ -32,6 +35,8 @@ const MIN_INTERVAL: Duration = Duration::from_millis(75);
 /// answer that often.
 const REFRESH_INTERVAL_PER_CHAIN: Duration = Duration::from_micros(50);
 const FETCH_BACKOFF: Backoff = Backoff::new(MIN_INTERVAL, DEFAULT_INTERVAL);
+/// Enough that a newly stuck call never waits for requests that the manager is holding.
+const MAX_CHAIN_REQUESTS: usize = CHAINS_WAIT.as_millis().div_ceil(MIN_INTERVAL.as_millis()) as usize;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(15);
 /// Far more than any cluster has. It bounds what a page can make a client allocate.
 const MAX_CHAINS: u32 = 1 << 24;
@@ -48,6 +53,8 @@ pub struct View {
     pub rolled_back: BTreeMap<ChainId, ChainVersion>,
     pub rollbacks_seen: u64,
     pub abandoned: BTreeSet<ChainId>,
+    /// The version of each chain that withholds reads.
+    pub withholding: BTreeMap<ChainId, ChainVersion>,
     pub avoid: HashSet<TargetId>,
     pub slow: HashSet<TargetId>,
     pub full_chains: HashSet<ChainId>,
@@ -75,6 +82,11 @@ impl View {
         median.map_or(0, |(&copies, _)| copies)
     }
 
+    /// Whether several fetches in a row have gone unanswered.
+    pub fn is_manager_away(&self) -> bool {
+        self.fetched.is_none_or(|at| clock::since(at) >= 3 * DEFAULT_INTERVAL)
+    }
+
     pub fn learned_at(&self, id: ChainId) -> Moment {
         self.learned.get(&id).copied().unwrap_or(Moment::ZERO)
     }
@@ -94,6 +106,10 @@ impl View {
             self.rollbacks_seen += u64::from(self.rolled_back.insert(id, row.version()) < Some(rollback));
         }
         self.abandoned.extend(row.is_abandoned().then_some(id));
+        match row.withholds_reads() {
+            true => self.withholding.insert(id, row.version()),
+            false => self.withholding.remove(&id),
+        };
         let replaced = self.chains.replace(id, row);
         if let Some(replaced) = &replaced {
             *self.by_copies.entry(replaced.copies()).or_default() -= 1;
@@ -118,16 +134,20 @@ impl View {
     }
 
     /// Returns `None`, and stays at its revision, if the page is malformed.
-    fn apply(&mut self, page: manager::Table) -> Option<()> {
+    fn apply(&mut self, mut page: manager::Table) -> Option<()> {
         self.chains.grow(page.chain_count.min(MAX_CHAINS));
         if let Some(numbered) = &page.numbered {
             let rows = self.chains.decode(numbered)?;
+            if let Some(advice) = &page.numbered_advice {
+                page.avoid.extend(self.chains.decode_targets(&advice.avoid)?);
+                page.slow.extend(self.chains.decode_targets(&advice.slow)?);
+            }
             self.chains_received += rows.len() as u64;
             rows.into_iter().for_each(|(id, row)| self.store(id, row));
         }
         self.receive(page.chains);
         self.revision = page.revision;
-        self.fetched = Some(Instant::now());
+        self.fetched = Some(clock::now());
         self.whole |= !page.has_more && page.chain_count > 0;
         self.avoid = page.avoid.into_iter().collect();
         self.slow = page.slow.into_iter().collect();
@@ -141,7 +161,7 @@ impl View {
 /// The client's chain table, and the background task that keeps it current.
 pub struct Table {
     follower: Arc<Follower>,
-    task: AbortHandle,
+    task: task::JoinHandle<()>,
 }
 
 struct Follower {
@@ -149,9 +169,16 @@ struct Follower {
     level: LevelFollower,
     view: RwLock<View>,
     refresh: Notify,
-    /// Chains that calls are stuck on.
-    wanted: Mutex<HashSet<ChainId>>,
+    wanted: Mutex<Wanted>,
     is_wanted: Notify,
+}
+
+/// The chains that calls are stuck on.
+#[derive(Default)]
+struct Wanted {
+    unasked: HashSet<ChainId>,
+    /// Those for which the manager has a request.
+    asked: HashSet<ChainId>,
 }
 
 impl Table {
@@ -165,7 +192,7 @@ impl Table {
             wanted,
             is_wanted,
         });
-        Self { task: runtime().spawn(follower.clone().run()).abort_handle(), follower }
+        Self { task: task::spawn(follower.clone().run()), follower }
     }
 
     pub fn manager(&self) -> &LeaderClient<Manager> {
@@ -191,7 +218,8 @@ impl Table {
     /// Asks the manager for a chain that a call is stuck on. Concurrent callers share one request.
     pub fn request_chain(&self, id: ChainId) {
         let mut wanted = self.follower.wanted.lock();
-        if wanted.len() < MAX_CHAINS_ASKED && wanted.insert(id) {
+        if wanted.unasked.len() < MAX_CHAINS_ASKED && !wanted.asked.contains(&id) && wanted.unasked.insert(id)
+        {
             self.follower.is_wanted.notify_one();
         }
         drop(wanted);
@@ -201,7 +229,8 @@ impl Table {
     /// Triggers an early refresh of the table, and so of the targets to avoid, unless it was fetched very recently.
     pub fn refresh_soon(&self) {
         let view = self.view();
-        if view.fetched.is_some_and(|at| at.elapsed() >= REFRESH_INTERVAL_PER_CHAIN * view.chain_count()) {
+        if view.fetched.is_some_and(|at| clock::since(at) >= REFRESH_INTERVAL_PER_CHAIN * view.chain_count())
+        {
             self.follower.refresh.notify_one();
         }
     }
@@ -218,11 +247,11 @@ impl Table {
 
     /// Sleeps for `pause`, or until the chain has a newer version.
     pub fn pause(&self, chain: &Chain, pause: Duration, deadline: Deadline<'_>) -> Result<(), Error> {
-        let end = Instant::now() + pause;
-        while Instant::now() < end && self.chain(chain.id).is_some_and(|now| now.version == chain.version) {
+        let end = clock::now() + pause;
+        while clock::now() < end && self.chain(chain.id).is_some_and(|now| now.version == chain.version) {
             self.request_chain(chain.id);
             deadline.check(format_args!("chain {}", chain.id))?;
-            std::thread::sleep(TICK.min(pause));
+            thread::sleep(TICK.min(pause));
         }
         Ok(())
     }
@@ -249,7 +278,7 @@ impl Table {
                 None => deadline.check(&awaited)?,
             }
             self.follower.refresh.notify_one();
-            std::thread::sleep(backoff.next_pause());
+            thread::sleep(backoff.next_pause());
         }
     }
 }
@@ -264,38 +293,58 @@ impl Follower {
     async fn run(self: Arc<Self>) {
         tokio::join!(
             self.follow_changes(),
-            self.fetch_wanted(),
+            self.clone().fetch_wanted(),
             self.level.report_for_ever(&self.manager),
             self.manager.check_in_for_ever(&self.manager)
         );
     }
 
-    async fn fetch_wanted(&self) {
+    async fn fetch_wanted(self: Arc<Self>) {
+        let mut requests = VecDeque::new();
         loop {
             self.is_wanted.notified().await;
-            let request = Request::Chains(self.wanted.lock().drain().collect());
-            if let Ok(Response::Chains(chains)) = self.ask(&request).await {
-                self.view.write().receive(chains);
+            if requests.len() >= MAX_CHAIN_REQUESTS
+                && let Some(oldest) = requests.pop_front()
+            {
+                let _ = oldest.await;
             }
+            requests.push_back(task::spawn(self.clone().fetch_unasked()));
             sleep(MIN_INTERVAL).await;
         }
     }
 
+    async fn fetch_unasked(self: Arc<Self>) {
+        let ids = {
+            let Wanted { unasked, asked } = &mut *self.wanted.lock();
+            asked.extend(&*unasked);
+            std::mem::take(unasked)
+        };
+        if ids.is_empty() {
+            return;
+        }
+        let version = |id| self.view.read().chains.row(id).map(Row::version).unwrap_or_default();
+        let request = Request::NewerChains(ids.iter().map(|&id| (id, version(id))).collect());
+        if let Ok(Response::Chains(chains)) = self.ask(&request).await {
+            self.view.write().receive(chains);
+        }
+        self.wanted.lock().asked.retain(|id| !ids.contains(id));
+    }
+
     async fn ask(&self, request: &Request) -> Result<Response, catena_wire::Error> {
-        self.manager.round(request, FETCH_TIMEOUT, Instant::now() + FETCH_TIMEOUT).await
+        self.manager.round(request, FETCH_TIMEOUT, clock::now() + FETCH_TIMEOUT).await
     }
 
     async fn follow_changes(&self) {
         let mut backoff = FETCH_BACKOFF;
         loop {
-            let asked = Instant::now();
+            let asked = clock::now();
             while self.fetch_page().await {}
             if self.view.read().fetched >= Some(asked) {
                 backoff = FETCH_BACKOFF;
             }
             sleep(backoff.next_pause().max(MIN_INTERVAL)).await;
             // Clients that started together must not stay in step.
-            let interval = DEFAULT_INTERVAL.mul_f64(rand::random_range(0.7..1.2));
+            let interval = DEFAULT_INTERVAL.mul_f64(catena_os::random_range(0.7..1.2));
             let _ = timeout(interval, self.refresh.notified()).await;
         }
     }

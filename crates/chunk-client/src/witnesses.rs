@@ -21,7 +21,13 @@ pub struct WitnessCalls<'a> {
 impl<'a> WitnessCalls<'a> {
     /// Sends a request. Its answer comes with `target`.
     pub fn start(&mut self, target: TargetId, address: SocketAddr, request: Request) {
-        match Call::start(self.shared, address, request, &[]) {
+        if let Some(chains) = crate::simulated::chains() {
+            let Response::Positions(positions) = chains.answer(request) else {
+                return self.ended.push((target, None));
+            };
+            return self.ended.push((target, Some(positions)));
+        }
+        match Call::start(self.shared, address, request) {
             Ok(call) => self.advance(target, call),
             Err(_) => self.ended.push((target, None)),
         }
@@ -35,7 +41,9 @@ impl<'a> WitnessCalls<'a> {
 
     /// Waits until a call can go on, but no longer than `limit`.
     pub fn wait(&self, limit: Duration) {
-        if self.ended.is_empty() {
+        if self.calls.is_empty() && self.ended.is_empty() {
+            catena_os::thread::sleep(limit);
+        } else if self.ended.is_empty() {
             wait(&mut Vec::from_iter(self.calls.iter().map(|(_, call)| call.interest())), limit);
         }
     }
@@ -54,7 +62,9 @@ impl<'a> WitnessCalls<'a> {
         let answer = match poll(&mut call) {
             Ok(None) => return self.calls.push((target, call)),
             Ok(Some(Response::Positions(positions))) => Some(positions),
-            Ok(Some(Response::PositionRecorded)) => Some(Positions { terms: Vec::new(), is_complete: false }),
+            Ok(Some(Response::PositionRecorded)) => {
+                Some(Positions { terms: Vec::new(), is_complete: false, next_group: None })
+            }
             Ok(Some(Response::Refused(_))) => None,
             _ => return self.ended.push((target, None)),
         };

@@ -45,6 +45,9 @@ pub struct Change<'a> {
 }
 
 pub fn write(shared: &Shared, change: Change<'_>, deadline: Deadline<'_>) -> Result<Version, Error> {
+    if let Some(chains) = crate::simulated::chains() {
+        return crate::simulated::write(chains, shared, change, deadline);
+    }
     let was_refused = Cell::new(false);
     let outcome = write_with_retries(shared, change, deadline, RETRY_WHEN_FULL_FOR, &was_refused);
     let has_no_space = matches!(outcome, Err(Error::Refused { refusal: Refusal::NoSpace, .. }));
@@ -246,6 +249,15 @@ impl<'a> Writing<'a> {
         let call_outcome = self.send_and_hedge(chain, head, entry, write);
         let (bytes, now) = (payload.bytes().len(), Instant::now());
         self.shared.backlog.lock().end_write(&servers);
+        if bytes >= CHUNK_BYTES as usize / 2 {
+            let mut laggards = self.shared.laggards.lock();
+            match &call_outcome {
+                Ok(CallOutcome::Answered(Response::Written { .. })) => {
+                    laggards.record_answer(&servers, now - began, now)
+                }
+                _ => laggards.record_abandoned(&servers, now - began, now),
+            }
+        }
         let mut load = self.shared.load.lock();
         load.end_write(&path);
         match &call_outcome {
@@ -270,7 +282,7 @@ impl<'a> Writing<'a> {
         let (shared, payload) = (self.shared, self.change.payload);
         let start = |entry: Member| {
             let request = Request::write(route(chain, entry), write, payload, check_kind(shared));
-            Call::start(shared, entry.address, request, payload.bytes()).ok()
+            Call::start_with(shared, entry.address, request, payload.bytes().clone()).ok()
         };
         let mut permit = None;
         if payload.bytes().len() == CHUNK_BYTES as usize {
@@ -335,9 +347,17 @@ impl<'a> Writing<'a> {
     /// Checks with an empty read that the head is serving, so that megabytes are not sent only to be refused.
     fn head_serves(&self, chain: &Chain, head: Member) -> Result<bool, Error> {
         let (route, chunk) = (route(chain, head), self.change.chunk);
-        let read =
-            Read { route, chunk, offset: 0, length: 0, cached_version: None, verify: false, is_hot: false };
-        let Ok(call) = Call::start(self.shared, head.address, Request::Read(read), &[]) else {
+        let read = Read {
+            route,
+            chunk,
+            offset: 0,
+            length: 0,
+            cached_version: None,
+            verify: false,
+            is_hot: false,
+            is_settled: false,
+        };
+        let Ok(call) = Call::start(self.shared, head.address, Request::Read(read)) else {
             return Ok(false);
         };
         let began = Instant::now();
@@ -399,6 +419,10 @@ impl<'a> Writing<'a> {
         {
             return false;
         }
+        // Chains serve without the manager, but it can replace a full member only once it is back.
+        if self.shared.table.view().is_manager_away() {
+            self.first_found_full = None;
+        }
         let space = self.shared.table.view().space;
         let since = self.first_found_full.get_or_insert_with(Instant::now);
         space.free_bytes > space.capacity_bytes / 50 && since.elapsed() < self.retry_when_full_for
@@ -436,11 +460,11 @@ struct PermitState {
     newest_seen: HashMap<ChainId, Version>,
 }
 
-struct WritePermit<'a> {
+pub struct WritePermit<'a> {
     write_permits: &'a WritePermits,
     key: (ChainId, ChunkId),
-    request: RequestId,
-    newest_seen: Version,
+    pub request: RequestId,
+    pub newest_seen: Version,
 }
 
 impl WritePermits {
@@ -456,13 +480,23 @@ impl WritePermits {
                 deadline.check(format_args!("an earlier write to chain {chain}"))
             })?;
         }
+        Ok(self.issue(&mut state, chain, chunk))
+    }
+
+    /// `None` if a write to the chunk is in progress.
+    pub fn try_take(&self, chain: ChainId, chunk: ChunkId) -> Option<WritePermit<'_>> {
+        let mut state = self.state.lock();
+        state.taken.insert((chain, chunk)).then(|| self.issue(&mut state, chain, chunk))
+    }
+
+    fn issue(&self, state: &mut PermitState, chain: ChainId, chunk: ChunkId) -> WritePermit<'_> {
         state.last_sequence += 1;
         let request = RequestId { client: self.client, sequence: state.last_sequence };
         let newest_seen = state.newest_seen.get(&chain).copied().unwrap_or_default();
-        Ok(WritePermit { write_permits: self, key: (chain, chunk), request, newest_seen })
+        WritePermit { write_permits: self, key: (chain, chunk), request, newest_seen }
     }
 
-    fn record_version(&self, chain: ChainId, version: Version) {
+    pub fn record_version(&self, chain: ChainId, version: Version) {
         let mut state = self.state.lock();
         let newest = state.newest_seen.entry(chain).or_default();
         *newest = version.max(*newest);

@@ -1,22 +1,24 @@
 //! The drive as the storage server sees it. Calls block, and any number of threads may make them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use catena_types::heartbeat::{ChainInventory, Lineage, NewestVersions, TermPosition, VolumeLineages};
+use catena_types::heartbeat::{
+    ChainInventory, Lineage, NewestVersions, NextGroup, TermPosition, VolumeLineages,
+};
 use catena_types::{
-    Buffer, Chain, ChainId, CheckKind, ChunkId, ChunkState, ClusterId, FormatLevel, Patch, Payload,
+    Buffer, Chain, ChainId, CheckKind, ChunkId, ChunkState, ClusterId, Feature, FormatLevel, Patch, Payload,
     RangeDigest, StagedVersions, TargetId, Version,
 };
 
 use crate::cache::{BlockInfo, Cache};
 use crate::disk::data::WriteMode;
 use crate::disk::directory::{
-    CHAINS_FILE, Directory, FORMAT_LEVEL_FILE, INDEX_FILE, LABEL_FILE, LOST_FILE, Label, LostList, Sidecar,
-    VOLUMES_FILE,
+    CHAINS_FILE, Directory, FORMAT_LEVEL_FILE, INDEX_FILE, LABEL_FILE, LOST_FILE, Label, LostList,
+    SETTLED_FILE, Sidecar, VOLUMES_FILE,
 };
 use crate::disk::faults::FaultyDisk;
 use crate::disk::{Disk, RealDisk};
@@ -83,6 +85,7 @@ pub struct Drive {
     id: TargetId,
     commit_sequence_at_open: u64,
     continuity_token: u64,
+    had_bare_crcs: bool,
 }
 
 impl Drive {
@@ -157,8 +160,13 @@ impl Drive {
             engine.preallocate_beside_log()?;
         }
         engine.measure()?;
+        let is_compared = engine.directory.format_level().allows(Feature::ComparedCopies);
+        let had_bare_crcs = !is_compared
+            && !engine.index.known_pages.is_partial
+            && engine.index.has_bare_crcs().unwrap_or(true);
         let engine = Arc::new(engine);
         Ok(Self {
+            had_bare_crcs,
             commit_sequence_at_open: engine.commit_sequence(),
             continuity_token: engine.directory.continuity_token()? ^ token,
             _maintenance: Maintenance::start(engine.clone())?,
@@ -203,6 +211,16 @@ impl Drive {
         recorded.is_some_and(|(_, commit_sequence)| self.commit_sequence_at_open < commit_sequence)
     }
 
+    /// What was last given to [`Self::record_settled_age`], unless it has been damaged since.
+    pub fn settled_age(&self) -> catena_types::DriveAge {
+        self.engine.directory.read_sidecar(SETTLED_FILE).unwrap_or_default()
+    }
+
+    /// Durable on return. An error leaves the drive in use.
+    pub fn record_settled_age(&self, age: &catena_types::DriveAge) -> std::io::Result<()> {
+        self.engine.directory.write_sidecar(SETTLED_FILE, age)
+    }
+
     /// What was last given to [`Self::record_positions`] for each volume, unless it has been damaged since.
     pub fn positions(&self) -> std::collections::BTreeMap<u16, Vec<TermPosition>> {
         self.engine.directory.positions()
@@ -211,6 +229,22 @@ impl Drive {
     /// Takes at most [`Self::MAX_POSITIONS`]. Durable on return. An error leaves the drive in use.
     pub fn record_positions(&self, volume: u16, positions: &[TermPosition]) -> Result<()> {
         self.engine.directory.record_positions(volume, positions)
+    }
+
+    /// What was last given to [`Self::record_next_group`] for that slot, unless it has been damaged since.
+    pub fn next_group(&self, volume: u16, slot: bool) -> Option<NextGroup> {
+        self.engine.directory.next_group(volume, slot)
+    }
+
+    /// Empties both of the volume's slots, but not durably. An error leaves the drive in use.
+    pub fn drop_next_groups(&self, volume: u16) -> Result<()> {
+        self.engine.directory.drop_next_groups(volume)
+    }
+
+    /// Replaces one of the volume's two groups. Takes a batch of at most [`NextGroup::MAX_BYTES`]. Durable on return. An error
+    /// leaves the drive in use.
+    pub fn record_next_group(&self, volume: u16, slot: bool, group: &NextGroup) -> Result<()> {
+        self.engine.directory.record_next_group(volume, slot, group)
     }
 
     /// What was last given to [`Self::record_format_level`]. The drive may hold the formats of this level.
@@ -314,6 +348,12 @@ impl Drive {
     /// Whether it stopped because its index is damaged, so that [`Self::reformat`] is needed.
     pub fn is_damaged(&self) -> bool {
         matches!(self.engine.health(), Err(Error::Damaged(_)))
+    }
+
+    /// Whether it was opened with a block that has a CRC and no hash, and so may hide a write that the device has lost.
+    /// False from [`Feature::ComparedCopies`] on, and for a salvaged drive.
+    pub fn had_bare_crcs(&self) -> bool {
+        self.had_bare_crcs
     }
 
     /// Whether it was opened without some pages of its index. See [`Options::salvage`].
@@ -527,6 +567,7 @@ impl Drive {
             is_home: false,
             class: Class::of_write(patch.length),
             edges: Vec::new(),
+            has_supplied_edges: false,
             may_lose_edges: false,
         })
     }
@@ -541,6 +582,23 @@ impl Drive {
         let chunk_lock = self.lock_chunk(reservation.key)?;
         let base = chunk_lock.entry.committed.clone().filter(|base| !base.state.deleted).unwrap_or_default();
         chunk_lock.change_durably(Change::Stage(self.write(reservation, &base, state, payload)?))
+    }
+
+    /// As [`Self::stage`], for deletions and fences, with one sync for all. It holds several chunks' locks, so only one
+    /// thread may call it at a time.
+    pub fn stage_empty(&self, versions: Vec<(Reservation, ChunkState)>) -> Result<()> {
+        let (mut changes, mut keys) = (Vec::new(), BTreeSet::new());
+        for (reservation, state) in versions {
+            if !keys.insert(reservation.key) {
+                ChunkLock::change_all_durably(std::mem::take(&mut changes))?;
+            }
+            let chunk_lock = self.lock_chunk(reservation.key)?;
+            let base =
+                chunk_lock.entry.committed.clone().filter(|base| !base.state.deleted).unwrap_or_default();
+            let record = self.write(reservation, &base, state, &Payload::default())?;
+            changes.push((chunk_lock, Change::Stage(record)));
+        }
+        ChunkLock::change_all_durably(changes)
     }
 
     /// Commits `version` if it is staged, without waiting for I/O. After a crash it may be staged again. A `stage`,
@@ -722,7 +780,7 @@ impl Drive {
             return Err(Error::Corrupt);
         }
         let read_block = |block| reservation.edge(base, &block);
-        let new_version = NewVersion::new(
+        let mut new_version = NewVersion::new(
             (reservation.key.1, engine.check_kind()),
             base,
             reservation.patch,
@@ -730,12 +788,16 @@ impl Drive {
             payload,
             read_block,
         )?;
-        reservation.bytes -= new_version.bytes.len() as u64;
-        let runs = engine.space.lock().take(new_version.bytes.len() as u64);
+        if engine.allows(Feature::ShortAppends) && reservation.has_own_edges() {
+            new_version.share_units_of(base, reservation.patch);
+        }
+        let to_write = new_version.bytes_to_write();
+        reservation.bytes -= to_write.len() as u64;
+        let runs = engine.space.lock().take(to_write.len() as u64);
         let is_small_and_new =
             base.state.length == 0 && reservation.patch.length as usize <= inline::MAX_BYTES / 2;
         let mode = if is_small_and_new { WriteMode::Buffered } else { WriteMode::Direct };
-        engine.write(&runs, &new_version.bytes, mode)?;
+        engine.write(&runs, to_write, mode)?;
 
         let (written, bytes) = (new_version.written.clone(), new_version.bytes.clone());
         let record = new_version.place(&runs);

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, CheckKind, FormatLevel};
+use catena_types::{ChainId, CheckKind, Feature, FormatLevel};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 
@@ -146,6 +146,10 @@ impl Engine {
         CheckKind::at(FormatLevel(self.format_level.load(Ordering::Relaxed)))
     }
 
+    pub fn allows(&self, feature: Feature) -> bool {
+        FormatLevel(self.format_level.load(Ordering::Relaxed)).allows(feature)
+    }
+
     pub fn health(&self) -> Result<()> {
         self.failure.get().cloned().map_or(Ok(()), Err)
     }
@@ -198,7 +202,7 @@ impl Engine {
     /// Spreads `bytes` over `runs`. They are durable once any change that is submitted later is.
     pub fn write(&self, runs: &[Run], bytes: &[u8], mode: WriteMode) -> Result<()> {
         self.fail_on_error(self.data.write(runs, bytes, mode))?;
-        self.pending_inline.lock().add(runs, bytes);
+        self.pending_inline.lock().add(runs, bytes, self.allows(Feature::ShortAppends));
         Ok(())
     }
 
@@ -410,6 +414,19 @@ impl ChunkLock<'_> {
         let ticket = self.engine.catalog.lock().submit(self.key, change.clone());
         self.engine.flush()?;
         self.done = Some((change, ticket));
+        Ok(())
+    }
+
+    /// As [`Self::change_durably`] for each, with one sync for all.
+    pub fn change_all_durably(changes: Vec<(Self, Change)>) -> Result<()> {
+        let Some(engine) = changes.first().map(|(lock, _)| lock.engine) else { return Ok(()) };
+        let submit = |(lock, change): &(Self, Change)| engine.catalog.lock().submit(lock.key, change.clone());
+        let tickets = Vec::from_iter(changes.iter().map(submit));
+        engine.flush()?;
+        for ((mut lock, change), ticket) in changes.into_iter().zip(tickets) {
+            lock.done = Some((change, ticket));
+            drop(lock);
+        }
         Ok(())
     }
 

@@ -47,6 +47,14 @@ impl Drive {
                     checks[number as usize] = held.check(chunk, number);
                     record.set_checks(chunk, &checks);
                 }
+            } else if let Some(crc) = checks[number as usize].crc()
+                && let Some(held) =
+                    chunk_lock.entry.records().find(|it| record.may_have_same_block(chunk, number, it))
+            {
+                // It may be the only good copy, so it stays on the drive, under a check that it fails.
+                record.share_block(number, held);
+                checks[number as usize] = Check::Crc { crc: !crc, half_hash: 0 };
+                record.set_checks(chunk, &checks);
             }
         }
         let unused = subtract(written.runs().collect(), record.runs().collect());
@@ -73,7 +81,7 @@ impl Drive {
             let found = unshareable.find_map(|held| {
                 let block = held.block(number);
                 let own = self.engine.data.read(chunk, held, block.clone()).ok()?;
-                let fits = state.may_take_block_of(held.state.version, &block, wanted.kind());
+                let fits = state.may_take_block_of(&held.state, &block, wanted);
                 (fits && wanted.matches(own.bytes())).then_some(own)
             });
             let Some(found) = found else { return true };

@@ -2,6 +2,9 @@
 //!
 //! Only the blocks that the patch's bytes touch are written anew. A block that is only truncated or extended with zeros
 //! gets a new check and keeps its place, so it needs no space.
+//!
+//! A short append leaves its block's earlier units where they are, so that a log does not wear the drive out. The append
+//! that completes the block writes all of it, so only a chunk's last block can be scattered in this way.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -49,8 +52,10 @@ pub struct NewVersion {
     record: Record,
     /// The blocks of the chunk that `bytes` hold.
     pub written: Range<u32>,
-    /// To be written: page-aligned, and padded to whole units.
+    /// Page-aligned, and padded to whole units.
     pub bytes: Bytes,
+    /// So many of the first `bytes` are on the drive already.
+    shared_bytes: u32,
 }
 
 impl NewVersion {
@@ -86,13 +91,27 @@ impl NewVersion {
         let extents = base.extents_in(0..kept.min(written.start)).chain(base.extents_in(written.end..kept));
         let mut record = Record { state, extents: extents.collect(), ..Record::default() };
         record.set_checks(chunk, &checks);
-        Ok(Self { record, written, bytes })
+        Ok(Self { record, written, bytes, shared_bytes: 0 })
     }
 
-    /// The record, given where the bytes went.
+    /// If `patch` is a short append, keeps the units of `base` in front of it. Those must be intact on this drive.
+    pub fn share_units_of(&mut self, base: &Record, patch: Patch) {
+        let is_append = patch.length > 0 && patch.offset == base.state.length && patch.keep >= patch.offset;
+        if is_append && self.written.len() < BLOCK_BYTES as usize {
+            let shared = self.written.start..patch.offset - patch.offset % UNIT_BYTES as u32;
+            self.shared_bytes = shared.end - shared.start;
+            self.record.extents.extend(base.extents_in(shared));
+        }
+    }
+
+    pub fn bytes_to_write(&self) -> &[u8] {
+        &self.bytes[self.shared_bytes as usize..]
+    }
+
+    /// The record, given where [`Self::bytes_to_write`] went.
     pub fn place(mut self, runs: &[Run]) -> Record {
         let extents = &mut self.record.extents;
-        let mut offset = self.written.start;
+        let mut offset = self.written.start + self.shared_bytes;
         for run in runs {
             let length = (length(run) as u32).min(self.written.end - offset);
             extents.push(Extent { offset, length, address: run.start });

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use catena_types::{BLOCK_BYTES, Buffer, Checks, ChunkId, block_pieces};
+use catena_types::{BLOCK_BYTES, Buffer, Checks, ChunkId, block_pieces, has_spare_cores};
 
 use crate::Pinned;
 use crate::cache::{Block, BlockInfo, Lookup};
@@ -109,6 +109,17 @@ impl<'a> Reader<'a> {
         matches!(self.current, Source::Cache(_))
     }
 
+    /// How many other readers hold the first block. Only those of a cached block are known.
+    pub fn fellow_readers(&self) -> u32 {
+        self.loan.blocks.first().map_or(0, |block| Arc::strong_count(block).saturating_sub(2) as u32)
+    }
+
+    /// The most [fellow readers](Self::fellow_readers) that any caller has had since the block was cached.
+    pub fn peak_fellow_readers(&self) -> u32 {
+        let now = self.fellow_readers();
+        self.loan.blocks.first().map_or(0, |block| block.peak_fellow_readers.fetch_max(now, Relaxed).max(now))
+    }
+
     /// The current part. The first one is ready without a call to [`Self::advance`].
     pub fn part(&self) -> Part<'_> {
         match (&self.current, &self.loan.buffer, &self.small_buffer) {
@@ -166,11 +177,12 @@ impl<'a> Reader<'a> {
     }
 
     /// On a quiet drive a read goes in steps, so that the client receives one while the device reads the next. On a
-    /// busy one, other reads fill those gaps, and a single request is cheaper.
+    /// busy one, other reads fill those gaps, and a single request is cheaper. So it is without spare cores, where each
+    /// step would wait for one.
     fn step_bytes(&self) -> usize {
         if self.loan.buffer.is_none() && !self.data.read_buffers.has_room() {
             SMALL_BUFFER_BYTES
-        } else if self.data.queue.started(Class::Read) < READS_OF_A_BUSY_DRIVE {
+        } else if has_spare_cores() && self.data.queue.started(Class::Read) < READS_OF_A_BUSY_DRIVE {
             STEP_BYTES
         } else {
             self.range.len().next_multiple_of(BLOCK)

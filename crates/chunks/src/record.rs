@@ -143,11 +143,21 @@ impl Record {
 
     /// Whether `other`, which is this version or an older one, has the same block.
     pub fn has_same_block(&self, chunk: ChunkId, number: u32, other: &Self) -> bool {
+        self.has_same_check(chunk, number, other)
+            && self.state.may_take_block_of(&other.state, &self.block(number), self.check(chunk, number))
+    }
+
+    /// Whether `other` has the same block unless the chain has gone on without that version.
+    pub fn may_have_same_block(&self, chunk: ChunkId, number: u32, other: &Self) -> bool {
+        self.has_same_check(chunk, number, other)
+            && self.state.is_unchanged_since(other.state.version, &self.block(number))
+    }
+
+    fn has_same_check(&self, chunk: ChunkId, number: u32, other: &Self) -> bool {
         let block = self.block(number);
         !block.is_empty()
             && other.block(number) == block
             && self.check(chunk, number).agrees_with(other.check(chunk, number))
-            && self.state.may_take_block_of(other.state.version, &block, self.checks.kind())
     }
 
     /// Takes a block's place on the drive from `other`.

@@ -26,6 +26,7 @@ pub struct Reservation {
     pub(crate) class: Class,
     /// Edge blocks, each with the version that it belongs to.
     pub(crate) edges: Vec<(Version, Payload)>,
+    pub(crate) has_supplied_edges: bool,
     pub(crate) may_lose_edges: bool,
 }
 
@@ -70,11 +71,17 @@ impl Reservation {
 
     /// Takes the edge blocks of `base` from a whole copy of it, where they are intact there.
     pub fn supply_edges(&mut self, base: &Pinned, copy: &Payload) {
+        self.has_supplied_edges = true;
         for block in self.missing_edges(&base.record) {
             let bytes = copy.bytes().slice(block.start as usize..block.end as usize);
             let edge = Payload::verify(self.key.1, block.start, bytes, &base.record.checks_in(block));
             self.edges.extend(edge.map(|edge| (base.state().version, edge)));
         }
+    }
+
+    /// Whether no edge block has been found corrupt on this drive.
+    pub(crate) fn has_own_edges(&self) -> bool {
+        !self.has_supplied_edges && !self.may_lose_edges
     }
 
     /// Returns whether it now has them all. A caller that holds a place in the drive's queue must not `enter_queue`.

@@ -203,8 +203,14 @@ impl Client {
         let attributes = if state.knows_contents() && inode.session.is_valid() {
             state.attributes
         } else {
-            let info = self.core.acquire(&inode, &mut state, Want::Name, None)?;
-            state.merged(info.attributes)
+            let published = self.core.acquire(&inode, &mut state, Want::Name, None)?.attributes;
+            let merged = state.merged(published);
+            // Another client may have extended the file since this one's last commit, whose answer is still on its way.
+            let is_committing = state.committing_epoch.is_some();
+            meta::Attributes {
+                size: merged.size.max(if is_committing { published.size } else { 0 }),
+                ..merged
+            }
         };
         Ok(Attributes::new(inode.id, &attributes))
     }

@@ -5,10 +5,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use catena_os::{Condvar, Mutex, MutexGuard, clock};
 
 use crate::interrupt;
 
@@ -42,7 +43,7 @@ impl Ledger {
     fn set_used(&mut self, bytes: usize) {
         self.used_bytes = bytes;
         if let Some(last_activity) = &mut self.last_activity {
-            *last_activity = Instant::now();
+            *last_activity = clock::now();
         }
     }
 }
@@ -56,7 +57,7 @@ impl Budget {
     /// As [`Self::new`], but it also measures [`Self::idle_time`].
     pub fn timed(limit_bytes: usize) -> Arc<Self> {
         let budget = Self::new(limit_bytes);
-        budget.ledger.lock().last_activity = Some(Instant::now());
+        budget.ledger.lock().last_activity = Some(clock::now());
         budget
     }
 
@@ -72,7 +73,7 @@ impl Budget {
 
     /// How long ago bytes were last taken or returned. Zero unless the budget is [`Self::timed`].
     pub fn idle_time(&self) -> Duration {
-        self.ledger.lock().last_activity.map_or(Duration::ZERO, |at| at.elapsed())
+        self.ledger.lock().last_activity.map_or(Duration::ZERO, clock::since)
     }
 
     /// Whether taking this much would go past the limit, overdraft aside.
@@ -201,8 +202,7 @@ impl Drop for Credit {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
-
+    use catena_os::{mpsc, thread};
     use rustix::io::Errno;
 
     use super::*;
@@ -212,8 +212,8 @@ mod tests {
     fn a_waiting_large_request_is_not_overtaken() {
         let budget = Budget::new(10);
         let held = budget.try_take(6).unwrap();
-        let (waiting, is_waiting) = mpsc::channel();
-        std::thread::scope(|scope| {
+        let (waiting, is_waiting) = mpsc::sync_channel(64);
+        thread::scope(|scope| {
             let large = scope.spawn(|| budget.take(10, || waiting.send(()).unwrap()));
             is_waiting.recv().unwrap();
             assert!(budget.try_take(1).is_none());

@@ -2,12 +2,14 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catena_chunk_client::{ChunkClient, Counters};
+use catena_os::mpsc::{self, RecvTimeoutError};
+use catena_os::thread;
 use catena_recovery::RecoveryTable;
 use catena_types::{InodeId, default_host_cache_mib};
 use catena_wire::meta::{self, AfterCommit, Reply, Request, VolumeId};
@@ -170,7 +172,7 @@ pub(crate) struct Core {
     pub has_used_locks: AtomicBool,
     pub lost_locks: LostLocks,
     /// The files whose write-backs an unlock must look at, even if their handles have gone. Locked after an inode's state.
-    pub written_back: parking_lot::Mutex<std::collections::HashMap<InodeId, std::sync::Weak<Inode>>>,
+    pub written_back: catena_os::Mutex<catena_os::collections::HashMap<InodeId, std::sync::Weak<Inode>>>,
     /// See [`Client::on_awaited_releases`].
     pub await_releases: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
     /// See [`Client::end_stores`].
@@ -446,7 +448,7 @@ impl Core {
             if !std::mem::replace(&mut has_warned, true) {
                 tracing::error!("calls wait for the cluster: {error}");
             }
-            std::thread::sleep(crate::interrupt::POLL_INTERVAL);
+            thread::sleep(crate::interrupt::POLL_INTERVAL);
         }
         if self.has_table() {
             session.record_table();
@@ -462,6 +464,6 @@ impl Core {
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<()> {
-    let thread = catena_wire::without_signals(|| std::thread::Builder::new().name(name.into()).spawn(work));
+    let thread = catena_wire::without_signals(|| thread::Builder::new().name(name.into()).spawn(work));
     thread.map(drop).map_err(|error| Error::io(format!("cannot start the {name} thread: {error}")))
 }

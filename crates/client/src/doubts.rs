@@ -1,9 +1,9 @@
-//! Fails the sync of a file that has a chunk in doubt. A chain can lose a write after it has acknowledged it, so the writes' own
+//! Fails the sync of a file that has a chunk missing or in doubt. A chain can lose a write after it has acknowledged it, so the writes' own
 //! outcomes do not show that.
 //!
-//! Meta is asked only from a chain's rollback until the volume has no doubt left.
+//! Meta is asked only from a chain's rollback until the volume has no doubt left, and while it says that it may have lost files.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use catena_wire::meta::{Operation, Reply};
 
@@ -16,18 +16,27 @@ use crate::{Error, Result};
 pub(crate) struct RollbackCounts {
     known: AtomicU64,
     without_doubts: AtomicU64,
+    /// As the leader last said.
+    pub may_have_lost_files: AtomicBool,
 }
 
 impl Core {
     /// Call it once this client's writes to the file are published.
     pub fn check_not_in_doubt(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
+        self.check_chunks(inode, state, true)
+    }
+
+    /// Unless the caller vouches only for its own writes, this also fails if the file is known to lack some of its bytes.
+    pub fn check_chunks(&self, inode: &Inode, state: &mut Guard<'_>, is_for_own_writes: bool) -> Result<()> {
         let (seen, counts) = (self.io.chunks.rollbacks_seen(), &inode.session.rollbacks);
-        if seen <= counts.without_doubts.load(Relaxed) || state.is_immutable || state.is_directory() {
+        let is_clear = seen <= counts.without_doubts.load(Relaxed)
+            && (is_for_own_writes || !counts.may_have_lost_files.load(Relaxed));
+        if is_clear || state.is_immutable || state.is_directory() {
             return Ok(());
         }
         let rollbacks =
             if seen > counts.known.load(Relaxed) { self.io.chunks.rolled_back_chains() } else { Vec::new() };
-        let operation = Operation::CheckDoubts { inode: inode.id, rollbacks };
+        let operation = Operation::CheckDoubts { inode: inode.id, rollbacks, is_for_own_writes };
         match Guard::unlocked(state, || inode.session.call(operation)) {
             Ok(Reply::NotInDoubt { knows_rollbacks, has_doubts }) => {
                 let known = if knows_rollbacks { seen } else { 0 };
@@ -36,7 +45,6 @@ impl Core {
                 Ok(())
             }
             Ok(_) => Err(Error::unexpected_reply()),
-            Err(error) if error.is_unsupported() => Ok(()),
             Err(error) => Err(error),
         }
     }

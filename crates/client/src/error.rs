@@ -40,7 +40,8 @@ impl Error {
         Self { errno: Errno::IO, reason: Reason::Unsupported(reason) }
     }
 
-    pub(crate) fn is_unsupported(&self) -> bool {
+    /// Whether the server is of the previous release, and does not know the request.
+    pub fn is_unsupported(&self) -> bool {
         matches!(self.reason, Reason::Unsupported(_))
     }
 

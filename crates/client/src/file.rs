@@ -94,6 +94,11 @@ impl Client {
         self.core.handles.get(handle).is_ok_and(|file| file.options.write)
     }
 
+    /// Whether a change through the handle may return before it is durable.
+    pub fn is_buffered(&self, handle: Handle) -> bool {
+        self.core.handles.get(handle).is_ok_and(|file| !file.options.sync)
+    }
+
     /// Makes all of this client's writes and mapped stores durable. Fails for as long as a file has dropped writes that no sync of that
     /// file has reported.
     pub fn sync_all(&self) -> Result<()> {
@@ -157,6 +162,7 @@ impl Client {
         let file = self.core.handles.get(handle)?;
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
+        self.core.update_loss_at_meta(inode, state);
         // Meta knows of this client's dropped writes too, and they must be reported only once.
         let dropped = if covers_others || state.errors.has_unreported() {
             sync_at_meta(&file, state)
@@ -184,7 +190,7 @@ impl Client {
         self.core.update_loss_at_meta(inode, state);
         outcome?;
         dropped?.map_or(Ok(()), |_| Err(meta::Error::DroppedWrites))?;
-        self.core.check_not_in_doubt(inode, state)
+        self.core.check_chunks(inode, state, !covers_others)
     }
 
     /// For each `close(2)`: as [`Client::sync_own_writes`] if the handle may write, except that an error is left for the next
@@ -376,9 +382,7 @@ impl Core {
     ) -> Result<()> {
         inode.await_write_backs(state)?;
         // A mapping may outlive a flush, and would lose its pages with the ownership.
-        let is_done = |owner: &Owner| {
-            owner.has_changes() && !state.pages.may_exist && !state.long_appends.is_in_progress()
-        };
+        let is_done = |owner: &Owner| owner.has_changes() && !state.pages.may_exist;
         let steps_down =
             state.owner.as_ref().is_some_and(|owner| closing == Closing::Release || is_done(owner));
         if !steps_down || state.writable_opens != 1 {

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use catena_os::thread;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{InodeInfo, Operation, Serial};
 
@@ -26,7 +27,17 @@ const CALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_HELD_UP: usize = 256;
 const MAX_WAIT_IN_A_CROWD: Duration = Duration::from_secs(20);
 
-pub(crate) type RaiseSize = dyn Fn(InodeId, &dyn Fn() -> Option<u64>) + Send + Sync;
+pub(crate) type RaiseSize = dyn Fn(InodeId, SizeNotice) + Send + Sync;
+
+/// What a follower is told of another client's change to the size.
+#[derive(Clone, Copy)]
+pub struct SizeNotice<'notice> {
+    /// The follower must fetch the size, unless this gives one. That size is of buffered writes, which a fetch would wait for.
+    /// It is given only until this client truncates the file, so ask at the last moment.
+    pub buffered_size: &'notice dyn Fn() -> Option<u64>,
+    /// Meta knows that the file has been shortened since the follower last had to fetch the size.
+    pub was_cut: bool,
+}
 
 /// This client's part in following one file's size, as a follower and as a writer.
 #[derive(Default)]
@@ -57,11 +68,15 @@ pub(crate) struct Following {
     /// Each call that waits for the followers has a copy. One at a time asks meta.
     waiting_calls: Option<Arc<()>>,
     is_asking: bool,
+    /// The calls that are waiting for their announcements.
+    announcers: u32,
 }
 
 impl Following {
-    /// Call also for information that a recall has overtaken, since a `stat` still shows its size.
+    /// Call also for information that a recall has overtaken. A `stat` still shows its size, and a truncate learns from no other
+    /// that it must announce.
     pub fn note_confirmations(&mut self, info: &InodeInfo, is_owner: bool) {
+        self.is_followed |= info.is_followed;
         if info.serial > self.described {
             (self.described, self.unconfirmed_from) = (info.serial, info.unconfirmed_from);
             self.unannounced_from =
@@ -111,6 +126,11 @@ impl State {
         self.following.is_followed && (lease_generation != self.lease_generation || end > size)
     }
 
+    /// See [`Client::followed_size`].
+    pub fn followed_size(&self) -> Option<u64> {
+        (self.following.handles > 0).then_some(self.attributes.size)
+    }
+
     fn is_ahead_of_followers(&self, end: u64) -> bool {
         self.has_unannounced(end) || self.has_unconfirmed(end)
     }
@@ -127,13 +147,7 @@ impl State {
 impl Client {
     /// Has `raise_size` called, on a thread that holds no locks, when another client has changed the size of a file that
     /// this one follows. That client's call waits for it. Only the first callback is kept.
-    ///
-    /// The callback must fetch the size, unless its second argument gives one. That size is of buffered writes, which a fetch would
-    /// wait for. It is given only until this client truncates the file, so ask at the last moment.
-    pub fn on_new_size(
-        &self,
-        raise_size: impl Fn(InodeId, &dyn Fn() -> Option<u64>) + Send + Sync + 'static,
-    ) {
+    pub fn on_new_size(&self, raise_size: impl Fn(InodeId, SizeNotice) + Send + Sync + 'static) {
         self.core.raise_size.get_or_init(|| Box::new(raise_size));
     }
 
@@ -198,6 +212,16 @@ impl Client {
         Ok(size < latest.min(self.core.inode(inode)?.state.lock().following.rewritten_size))
     }
 
+    /// The size as this client last heard or set it, if any handle follows the file. It asks meta nothing.
+    pub fn followed_size(&self, inode: InodeId) -> Option<u64> {
+        self.core.inodes.get(inode)?.state.lock().followed_size()
+    }
+
+    /// Whether a call of this client is waiting for a round of notices.
+    pub fn is_announcing(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().following.announcers > 0)
+    }
+
     /// Whether any handle follows the file's size.
     pub fn is_following(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().following.handles > 0)
@@ -258,11 +282,9 @@ impl Core {
         if state.has_unconfirmed(end) {
             let (described, size) = (state.following.described, state.attributes.size.max(end));
             let operation = Operation::AwaitFollowers { inode: inode.id, size };
-            match Guard::unlocked(state, || inode.session.call(operation)) {
-                // A leader of the previous release may have taken over.
-                Err(error) if !error.is_unsupported() => return Err(error),
-                _ if state.following.described != described => {}
-                _ => state.following.unconfirmed_from = Some(size),
+            Guard::unlocked(state, || inode.session.call(operation))?;
+            if state.following.described == described {
+                state.following.unconfirmed_from = Some(size);
             }
         }
         Ok(())
@@ -293,7 +315,10 @@ impl Core {
         }
         let announced = (state.lease_generation, state.attributes.size.max(end.unwrap_or(0)));
         let operation = Operation::AnnounceSize { inode: inode.id, end: end.map(|_| announced.1) };
-        match self.ask_for_info(inode, state, operation, None) {
+        state.following.announcers += 1;
+        let outcome = self.ask_for_info(inode, state, operation, None);
+        state.following.announcers -= 1;
+        match outcome {
             Ok(_) => state.following.announced = state.following.announced.max(announced),
             Err(_) => self.announce_size_soon(inode, state),
         }
@@ -317,16 +342,22 @@ impl Core {
         });
     }
 
-    pub fn answer_size_notice(&self, inode: &Inode, query: Serial, buffered_size: Option<u64>) {
+    pub fn answer_size_notice(
+        &self,
+        inode: &Inode,
+        query: Serial,
+        buffered_size: Option<u64>,
+        was_cut: bool,
+    ) {
         let follows = || inode.state.lock().following.handles > 0;
         while follows() && inode.session.check_alive().is_ok() {
             if let Some(raise_size) = self.raise_size.get() {
-                raise_size(inode.id, &|| {
-                    buffered_size.filter(|_| inode.state.lock().following.resized < query)
-                });
+                let buffered_size =
+                    &|| buffered_size.filter(|_| inode.state.lock().following.resized < query);
+                raise_size(inode.id, SizeNotice { buffered_size, was_cut });
                 break;
             }
-            std::thread::sleep(CALLBACK_POLL_INTERVAL);
+            thread::sleep(CALLBACK_POLL_INTERVAL);
         }
         let _ = inode.session.call(Operation::ConfirmSize { inode: inode.id, query, follows: follows() });
     }

@@ -8,15 +8,15 @@
 //! - A reply grants nothing unless its serial is higher than every serial seen for the inode.
 //! - Unsynced writes are dropped only together with an entry in the inode's [`FileErrors`].
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use catena_os::collections::HashSet;
+use catena_os::{Condvar, Mutex, MutexGuard};
 use catena_recovery::RecoveryTable;
 use catena_types::{Epoch, InodeId, Layout, Moment};
 use catena_wire::meta::{self, Claim, InodeInfo, Kind, LeaseMode, Name, Release, Serial, Timestamp, Want};
-use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::chunk_io::{FrozenChunks, StoredChunk};
 use crate::data_cache::FileData;
@@ -165,7 +165,6 @@ pub(crate) struct State {
     pub appenders: Appenders,
     pub writer_reports: WriterReports,
     pub locks: HeldLocks,
-    pub long_appends: crate::write::LongAppends,
     pub long_writes: crate::write::LongWrites,
     pub errors: FileErrors,
     /// When the mode was granted, meta knew of dropped writes that no sync had reported.
@@ -236,7 +235,7 @@ impl State {
             frozen: FrozenChunks::default(),
             data: FileData::default(),
             expires: Moment::ZERO,
-            absent: HashSet::new(),
+            absent: HashSet::default(),
             prefetcher: Prefetcher::default(),
             owner: None,
             committing_epoch: None,
@@ -259,7 +258,6 @@ impl State {
             appenders: Appenders::default(),
             writer_reports: WriterReports::default(),
             locks: HeldLocks::default(),
-            long_appends: Default::default(),
             long_writes: Default::default(),
             errors: FileErrors::default(),
             has_dropped_writes_at_meta: false,
@@ -458,7 +456,7 @@ impl State {
         self.mode = LeaseMode::None;
         self.lease_generation += 1;
         self.data.clear();
-        self.absent = HashSet::new();
+        self.absent = HashSet::default();
         self.shared = SharedUse::default();
         std::mem::take(&mut self.layout)
     }
@@ -550,6 +548,7 @@ mod tests {
             is_executed: false,
             rewritten_size: 0,
             unconfirmed_from: None,
+            last_write: None,
         }
     }
 
@@ -563,6 +562,14 @@ mod tests {
         state.serial = Serial(6);
         assert!(!apply_info(&mut state, info(5, 0, Some(LeaseMode::Cached))));
         assert!(!state.allows(Want::Read) && !state.names && !state.held);
+    }
+
+    #[test]
+    fn a_reply_that_a_recall_overtook_still_tells_of_a_follower() {
+        let mut state = new_state();
+        state.serial = Serial(6);
+        apply_info(&mut state, InodeInfo { is_followed: true, ..info(5, 0, None) });
+        assert!(state.must_announce(u64::MAX));
     }
 
     #[test]

@@ -3,13 +3,13 @@
 //! There is at most one [`Inode`] for an identifier, because an inode leaves the table only while nobody refers to it.
 //! The index of names is only a hint: an entry is valid only if its inode also lists the name, under a names lease.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
+use catena_os::collections::HashMap;
+use catena_os::{Mutex, RwLock};
 use catena_recovery::RecoveryTable;
 use catena_types::InodeId;
 use catena_wire::meta::{Name, Release, VolumeId};
-use parking_lot::{Mutex, RwLock};
 
 use crate::inode::{Inode, State};
 use crate::names::filter::NameFilters;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, MutexGuard};
+use catena_os::{Condvar, MutexGuard, clock};
 use rustix::io::Errno;
 
 use crate::Result;
@@ -13,7 +13,7 @@ use crate::Result;
 /// How long an interrupt may go unnoticed.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-thread_local! {
+catena_os::per_thread! {
     static CURRENT: RefCell<Option<Interrupt>> = const { RefCell::new(None) };
 }
 
@@ -44,7 +44,7 @@ impl Interrupt {
     }
 
     pub fn is_raised(&self) -> bool {
-        self.is_raised.load(Ordering::Relaxed) || self.deadline.is_some_and(|it| Instant::now() >= it)
+        self.is_raised.load(Ordering::Relaxed) || self.deadline.is_some_and(|it| clock::now() >= it)
     }
 }
 
@@ -62,7 +62,7 @@ pub(crate) fn shielded<T>(call: impl FnOnce() -> T) -> T {
 
 /// Runs a call that changes nothing. Returns `None` if it is still waiting after `limit`.
 pub(crate) fn within<T>(limit: Duration, call: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
-    let limited = Interrupt { deadline: Some(Instant::now() + limit), ..current() };
+    let limited = Interrupt { deadline: Some(clock::now() + limit), ..current() };
     match limited.guard(call) {
         Err(error) if error.is_errno(Errno::INTR) => check().map(|()| None),
         outcome => outcome.map(Some),

@@ -3,8 +3,9 @@
 //! Functions that take a [`Guard`] may unlock it while they wait, and return with it locked.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use catena_os::clock;
 use catena_types::{FormatLevel, Moment};
 use catena_wire::meta::{
     self, AfterCommit, Claim, InodeInfo, LeaseMode, Notice, Operation, PendingAppend, Recall, Release, Reply,
@@ -15,7 +16,6 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::session::{JoinResult, LeaseHolder, Session};
-use crate::write::await_last_part;
 use crate::{Error, Result, interrupt};
 
 /// How long a recall waits for a read's first attempt, or for a grant that it overtook. The read or the request could
@@ -183,7 +183,7 @@ impl Core {
         then: AfterCommit,
     ) -> Result<()> {
         await_shared_writers(inode, state)?;
-        let began = Instant::now();
+        let began = clock::now();
         inode.changed.wait_while_until(state, |state| state.readers > 0, began + LOCATE_GRACE);
         // Meta may be keeping a reader's request for the layout waiting until this mode has been released.
         inode.changed.wait_while_until(state, |state| state.readers > state.locating_readers, began + GRACE);
@@ -230,15 +230,12 @@ impl Core {
                     state.mode == LeaseMode::Cached && state.acquirers > 0 && state.serial < recall.serial;
                 recall.may_stay_cached && (awaits_grant || state.pages.are_staying)
             };
-            inode.changed.wait_while_until(&mut state, is_becoming_owner, Instant::now() + MAX_RESUME_WAIT);
+            inode.changed.wait_while_until(&mut state, is_becoming_owner, clock::now() + MAX_RESUME_WAIT);
             let is_resuming = |state: &mut State| state.resuming_writers > 0;
-            inode.changed.wait_while_until(&mut state, is_resuming, Instant::now() + MAX_RESUME_WAIT);
-            state.long_appends.recalls += 1;
-            await_last_part(inode, &mut state);
+            inode.changed.wait_while_until(&mut state, is_resuming, clock::now() + MAX_RESUME_WAIT);
             recall.mode = !(recall.may_stay_cached && self.share_pages(inode, &mut state));
             let outcome =
                 if recall.mode { self.give_up_mode_after_keepers(inode, &mut state) } else { Ok(()) };
-            state.long_appends.recalls -= 1;
             inode.changed.notify_all();
             if outcome.is_err() {
                 return;
@@ -390,17 +387,16 @@ impl LeaseHolder for Core {
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
             Notice::QueryLocks { serial, .. } => _ = core.confirm_locks(&inode, serial),
             Notice::QueryOpens { serial, purpose, .. } => core.report_opens(&inode, serial, purpose),
-            Notice::SizeChanged { serial, buffered_size, .. } => {
-                core.answer_size_notice(&inode, serial, buffered_size)
+            Notice::SizeChanged { serial, buffered_size, was_cut, .. } => {
+                core.answer_size_notice(&inode, serial, buffered_size, was_cut)
             }
             Notice::QuerySize { serial, .. } => {
                 inode.state.lock().following.record_query(serial);
                 let Ok(status) = core.status_for_others(&inode) else { return };
-                let _ = inode.session.call(Operation::ReportSize {
-                    inode: inode.id,
-                    query: serial,
-                    size_and_time: status,
-                });
+                // The asker is about to show a size that this host's own kernel may lack, so meta must know that it follows.
+                let release = Some(inode.state.lock().release(inode.id)).filter(|it| it.follows);
+                let report = Operation::ReportSize { inode: inode.id, query: serial, size_and_time: status };
+                let _ = inode.session.call_releasing(Vec::from_iter(release), report);
             }
         });
     }

@@ -46,6 +46,7 @@ mod lost_locks;
 mod maintenance;
 mod names;
 mod piece;
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 mod proxy;
 mod read;
 mod recovery;
@@ -57,12 +58,13 @@ pub use budget::{Budget, Credit};
 pub use catena_recovery::RecoveryTable;
 pub use catena_types::{InodeId, default_host_cache_mib};
 pub use catena_wire::meta::{
-    Kind, LockKind, Owners, Ownership, RenameMode, Requester, SNAPSHOTS_DIRECTORY, Schedule, ScheduleInfo,
-    Serial, SetIdRule, SnapshotInfo, VolumeId, XattrMode,
+    Kind, LockKind, Omission, Owners, Ownership, RenameMode, Requester, SNAPSHOTS_DIRECTORY, Schedule,
+    ScheduleInfo, Serial, SetIdRule, SnapshotInfo, VolumeId, XattrMode,
 };
 pub use client::{Client, ClientHealth, Config, Prepared, Usage};
 pub use data_cache::ReadKind;
 pub use error::{Error, Result};
+pub use following::SizeNotice;
 pub use handle::cursor::DirectoryEntry;
 pub use handle::locks::{Lock, LockFamily};
 pub use handle::{Handle, OpenOptions};
@@ -72,9 +74,9 @@ pub use lost_locks::{Caller, Holders, Inspector};
 pub use names::Entry;
 pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
 pub use read::keeper::LeaseKeeper;
-pub use read::pages::PageLease;
+pub use read::pages::{PageLease, StalledPages};
 pub use write::{
-    KernelOffset, LongAppend, LongWrite, Merge, Rivals, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel,
+    KernelOffset, LongWrite, Merge, Rivals, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel,
 };
 
 /// The state machines with which a file's owner binds new chunks to chains. They do no I/O, so the simulator runs them

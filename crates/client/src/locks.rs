@@ -4,12 +4,14 @@
 //! a lock that has gone to another host.
 
 use std::cell::LazyCell;
-use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use catena_os::collections::HashSet;
+use catena_os::thread;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, LockKind, MappingReport, Operation, Reply, Serial};
 
@@ -218,13 +220,13 @@ impl Core {
         let inode = state.id;
         Guard::unlocked(state, || self.await_releases.get().inspect(|await_releases| await_releases(inode)));
         while state.locks.is_releasing() && !self.is_stopping.load(SeqCst) {
-            Guard::unlocked(state, || std::thread::sleep(Duration::from_millis(1)));
+            Guard::unlocked(state, || thread::sleep(Duration::from_millis(1)));
         }
     }
 
     /// The handles through which the lock's owner holds locks, on any file.
     fn handles_of_owner(&self, lock: &Lock) -> Vec<Handle> {
-        let mut seen = HashSet::new();
+        let mut seen = HashSet::default();
         let files = self.handles.all().into_iter().filter(|file| seen.insert(file.inode.id));
         files.flat_map(|file| Vec::from_iter(file.inode.state.lock().locks.handles_of_owner(lock))).collect()
     }
@@ -256,7 +258,7 @@ struct Request<'a>(&'a Inode);
 
 impl<'a> Request<'a> {
     fn begin(inode: &'a Inode, lock: Lock) -> Result<Self> {
-        let (request, own) = (Self(inode), std::thread::current().id());
+        let (request, own) = (Self(inode), thread::current_id());
         let mut state = inode.state.lock();
         state.locks.requests.push((own, lock));
         inode.wait_while(&mut state, |state| {
@@ -269,7 +271,7 @@ impl<'a> Request<'a> {
 
 impl Drop for Request<'_> {
     fn drop(&mut self) {
-        let own = std::thread::current().id();
+        let own = thread::current_id();
         self.0.state.lock().locks.requests.retain(|(thread, _)| *thread != own);
         self.0.changed.notify_all();
     }
@@ -301,7 +303,7 @@ impl<'a> Turn<'a> {
             drop(state);
             // A long queue polls no more often in all than a short one, or it would keep the inode locked.
             static SLEEPERS: AtomicU32 = AtomicU32::new(0);
-            std::thread::sleep(
+            thread::sleep(
                 interrupt::POLL_INTERVAL * (1 + SLEEPERS.fetch_add(1, SeqCst) / POLLS_PER_INTERVAL),
             );
             SLEEPERS.fetch_sub(1, SeqCst);

@@ -13,14 +13,14 @@
 //! knows its [`Caller`] for that, as it knows its [interrupt].
 
 use std::cell::{Cell, RefCell};
-use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
+use catena_os::collections::{HashMap, HashSet};
+use catena_os::{Mutex, thread};
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::VolumeId;
-use parking_lot::Mutex;
 
 use crate::client::Core;
 use crate::handle::locks::MAX_RELEASE_DELAY;
@@ -122,7 +122,7 @@ impl LostLocks {
     }
 }
 
-thread_local! {
+catena_os::per_thread! {
     static CHANGE: RefCell<Option<Rc<Change>>> = const { RefCell::new(None) };
 }
 
@@ -272,7 +272,7 @@ impl Core {
     pub fn await_closes_of_lost_locks(&self) -> Result<()> {
         while self.lost_locks.exclusive().iter().any(|lock| lock.file.is_closing()) {
             interrupt::check()?;
-            std::thread::sleep(interrupt::POLL_INTERVAL / 10);
+            thread::sleep(interrupt::POLL_INTERVAL / 10);
         }
         Ok(())
     }
@@ -361,7 +361,7 @@ impl Core {
         // The holder may have closed the file already, which the kernel reports late.
         let first_seen = Moment::now();
         while self.has_lost_lock(state) && Moment::now() - first_seen <= MAX_RELEASE_DELAY {
-            Guard::unlocked(state, || std::thread::sleep(interrupt::POLL_INTERVAL));
+            Guard::unlocked(state, || thread::sleep(interrupt::POLL_INTERVAL));
         }
         if self.has_lost_lock(state) {
             self.await_releases(state);
@@ -376,7 +376,7 @@ impl Core {
 
     /// Whether a holder that has lost its lock on the file has yet to close it.
     pub fn has_lost_lock(&self, state: &State) -> bool {
-        // The previous release saves no more than that the handle has lost its file.
+        // A handle that has lost its file has also lost its locks on it.
         let has_lost_file = |handle| self.handles.get(handle).is_ok_and(|file| file.has_lost_file(state));
         let has_lost_lock = |&handle: &Handle| state.locks.handles().any(|other| other == handle);
         self.lost_locks.table.lock().keys().any(has_lost_lock)

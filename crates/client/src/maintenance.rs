@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use catena_os::thread;
 use catena_types::Moment;
 use catena_wire::conditions;
 use catena_wire::meta::{self, AfterCommit, LeaseMode, Release, VolumeId};
@@ -29,7 +30,7 @@ enum Task {
 impl Core {
     pub fn run_maintenance(self: Arc<Self>) {
         while !self.sessions.is_stopped() {
-            std::thread::sleep(INTERVAL);
+            thread::sleep(INTERVAL);
             let now = Moment::now();
             self.compensate_for_stalls(now);
             self.tasks.grow_for_stuck_jobs(TASK_THREADS);
@@ -51,7 +52,10 @@ impl Core {
     /// Acts once on each session lease that is about to run out by this host's clock.
     fn drop_pages_of_expired_sessions(&self) {
         for session in self.sessions.all().iter().filter(|session| session.take_expiry()) {
-            self.inodes.of(session.volume).iter().for_each(|inode| inode.state.lock().drop_pages(true));
+            for inode in self.inodes.of(session.volume) {
+                inode.state.lock().drop_pages(true);
+                self.inodes.invalidator.mark_expired(inode.id);
+            }
         }
     }
 

@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - The computation of a caller's answer began after the caller asked.
-//! - If an answer takes up to 100 ms, computing answers takes no more than a fifth of the time.
+//! - If an answer takes up to 500 ms, computing answers takes no more than a fifth of the time.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 const PAUSE_FACTOR: u32 = 4;
 /// Limits the pause, in case the computation was slow only because the process was stopped meanwhile.
-const MAX_PAUSE: Duration = Duration::from_millis(400);
+const MAX_PAUSE: Duration = Duration::from_secs(2);
 
 /// The latest answer. Callers that wait during one computation share the next.
 #[derive(Default)]

@@ -14,6 +14,7 @@ use catena_types::heartbeat::Heartbeat;
 use catena_types::{ClusterId, FormatLevel, Moment};
 use catena_wire::manager::Response;
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
 use tracing::{debug, info, warn};
 
 use crate::planner::{Change, Key, Planner, Record, Settings, StandbyLiveness, first_misfit};
@@ -21,6 +22,8 @@ use crate::published::Published;
 
 pub const PLAN_INTERVAL: Duration = Duration::from_millis(10);
 const STANDBY_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a standby holds a heartbeat, in case it is about to lead.
+const ELECTION_WAIT: Duration = Duration::from_millis(200);
 
 /// Raised by any change to the records that another release would misread.
 pub const FORMAT: u8 = 1;
@@ -37,6 +40,7 @@ pub struct Leadership {
     term: Mutex<Option<Term>>,
     published: RwLock<Option<(Leader, Arc<Published>)>>,
     standby: Mutex<StandbyLiveness>,
+    elected: Notify,
 }
 
 struct Term {
@@ -53,6 +57,7 @@ impl Leadership {
             term: Mutex::new(None),
             published: RwLock::default(),
             standby: Mutex::default(),
+            elected: Notify::new(),
         }
     }
 
@@ -87,16 +92,27 @@ impl Leadership {
         self.term.lock().as_ref().map(|term| term.leader.clone())
     }
 
-    /// Answers a heartbeat, or returns `None` unless this manager leads. A server times its lease from before
-    /// it sent the heartbeat, so a delay in sending the answer is safe.
-    pub fn answer(&self, heartbeat: &Heartbeat) -> Option<Response> {
+    /// Whether a heartbeat is worth passing to the planner. A standby notes it instead.
+    pub async fn accepts(&self, heartbeat: &Heartbeat) -> bool {
+        let election = self.elected.notified();
+        if self.published.read().is_some() {
+            return true;
+        }
+        // A server that asks a standby again has found no leader. Refused at once, all servers would ask so often that
+        // they would delay the takeover.
+        let is_searching = self.standby.lock().hear(&heartbeat.server, Moment::now());
+        is_searching && tokio::time::timeout(ELECTION_WAIT, election).await.is_ok()
+    }
+
+    /// Answers heartbeats for as long as this manager leads. A server times its lease from before it sent the heartbeat, so
+    /// a delay in sending the answer is safe.
+    pub fn answer(&self, heartbeats: &[Heartbeat]) -> Vec<Response> {
         let mut term = self.term.lock();
-        let now = Moment::now();
-        let Some(Term { leader, planner }) = &mut *term else {
-            self.standby.lock().hear(&heartbeat.server, now);
-            return None;
+        let answer = |heartbeat| {
+            let (Term { leader, planner }, now) = (term.as_mut()?, Moment::now());
+            Some(planner.heartbeat(heartbeat, now, leader.anchor(now)?))
         };
-        Some(planner.heartbeat(heartbeat, now, leader.anchor(now)?))
+        heartbeats.iter().map_while(answer).collect()
     }
 
     /// Stands by until elected, then leads until deposed. An error means that the store is unusable.
@@ -113,6 +129,7 @@ impl Leadership {
         let table = Arc::<Published>::default();
         self.publish(&table);
         *self.published.write() = Some((leader.clone(), table.clone()));
+        self.elected.notify_waiters();
 
         let outcome = tokio::select! {
             outcome = self.lead(&leader, &table) => outcome,
@@ -277,6 +294,7 @@ pub fn encode(changes: &[Change]) -> Batch {
             Key::ForgottenVolumes => format!("{RECORDS}forgotten-volumes"),
             Key::FormatLevel => FORMAT_LEVEL_KEY.into(),
             Key::Departures(id) => format!("{RECORDS}departures/{:x}", id.0),
+            Key::Settled(id) => format!("{RECORDS}settled/{:x}", id.0),
             Key::Skipped(id) => format!("{RECORDS}skipped/{}", id.0),
             Key::Rollbacks(id) => format!("{RECORDS}rollbacks/{}", id.0),
             Key::Preallocated(volume) => format!("{RECORDS}preallocated/{volume}"),
@@ -320,5 +338,16 @@ mod tests {
         {
             assert!(decoded(misfit).unwrap_err().to_string().contains("catena restore table"));
         }
+    }
+
+    #[tokio::test]
+    async fn a_standby_refuses_a_first_heartbeat_at_once_and_holds_a_repeated_one() {
+        let [_, server, _] = catena_wire::Credentials::ephemeral();
+        let standby = Leadership::new(([127, 0, 0, 1], 1).into(), server.cluster());
+        let heartbeat = crate::tests::heartbeat(0);
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        let is_held =
+            [(); 2].map(|()| std::pin::pin!(standby.accepts(&heartbeat)).poll(&mut context).is_pending());
+        assert_eq!(is_held, [false, true]);
     }
 }

@@ -6,6 +6,7 @@
 
 mod cached;
 mod expiries;
+mod heartbeat_inbox;
 mod hot_files;
 mod leadership;
 mod metrics;
@@ -110,6 +111,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     // Heartbeats need the planner's lock, so no thread that holds the lock may be left waiting for a CPU.
     catena_wire::prioritise_connections();
     catena_wire::raise_priority();
+    catena_wire::prioritise_session();
     let settings = config.settings()?;
     let endpoint = Endpoint::new(Credentials::load(&config.credentials)?);
     catena_wire::runtime().block_on(async {

@@ -13,11 +13,15 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-const BYTES_PER_SECOND: f64 = 400e6;
+const MIN_BYTES_PER_SECOND: f64 = 400e6;
+/// A cluster of 24,000 drives needs 10 Gbit/s to start its clients within a minute.
+const BYTES_PER_SECOND_PER_CHAIN: f64 = 5e3;
 const BURST: Duration = Duration::from_millis(10);
 /// Below half of the time for which a client awaits a page.
 const MAX_WAIT: Duration = Duration::from_secs(5);
 const PAGES_BETWEEN_OTHER_REQUESTS: usize = 32;
+/// A page up to this size costs less to send than to queue.
+pub const SMALL_PAGE_BYTES: usize = 1024;
 
 pub struct PageRate {
     /// When the pages that have been admitted will all have left.
@@ -33,8 +37,8 @@ impl Default for PageRate {
 
 impl PageRate {
     /// Waits until a page may be sent. Returns `None` if it is refused.
-    pub async fn turn(&self, bytes: usize) -> Option<()> {
-        sleep(self.admit(bytes, Moment::now())?).await;
+    pub async fn turn(&self, bytes: usize, chain_count: u32) -> Option<()> {
+        sleep(self.admit(bytes, chain_count, Moment::now())?).await;
         // The processors may be slower than the link. The pages must then wait here, and not ahead of the check-ins.
         let _turn = timeout(MAX_WAIT, self.turns.acquire()).await.ok()?;
         tokio::task::yield_now().await;
@@ -42,11 +46,12 @@ impl PageRate {
     }
 
     /// How long a page must wait for the link, or `None` if that is too long.
-    fn admit(&self, bytes: usize, now: Moment) -> Option<Duration> {
+    fn admit(&self, bytes: usize, chain_count: u32, now: Moment) -> Option<Duration> {
+        let rate = MIN_BYTES_PER_SECOND.max(BYTES_PER_SECOND_PER_CHAIN * f64::from(chain_count));
         let mut sent_at = self.sent_at.lock();
         let turn = now.max(*sent_at);
         (turn - now <= MAX_WAIT).then(|| {
-            *sent_at = turn + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+            *sent_at = turn + Duration::from_secs_f64(bytes as f64 / rate);
             (turn - now).saturating_sub(BURST)
         })
     }
@@ -59,8 +64,8 @@ mod tests {
     #[test]
     fn a_crowd_is_served_at_the_rate_and_those_who_would_wait_too_long_cost_nothing() {
         let (rate, at) = (PageRate::default(), |seconds| Moment(Duration::from_secs(seconds)));
-        let waits = Vec::from_iter((0..10_000).filter_map(|_| rate.admit(4_000_000, at(1))));
+        let waits = Vec::from_iter((0..10_000).filter_map(|_| rate.admit(4_000_000, 30_720, at(1))));
         assert_eq!((waits.len(), waits[1], waits[500]), (501, Duration::ZERO, MAX_WAIT - BURST));
-        assert_eq!(rate.admit(4_000_000, at(6)), Some(Duration::ZERO));
+        assert_eq!(rate.admit(4_000_000, 30_720, at(6)), Some(Duration::ZERO));
     }
 }

@@ -6,22 +6,27 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
-use catena_types::{Chain, ChainId};
+use catena_types::{Chain, ChainId, ChainVersion};
 use catena_wire::chain_table::{ChainTable, KnownMembers};
-use catena_wire::manager::{MAX_CHAINS_ASKED, PackedChain, Table};
+use catena_wire::manager::{CHAINS_WAIT, MAX_CHAINS_ASKED, NumberedAdvice, PackedChain, Table};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
 /// A page has about this many bytes at most.
 const PAGE_BYTES: usize = 256 << 10;
 const CACHED_PAGES: usize = 32;
 const NUMBERED_CHAIN_BYTES: usize = 16;
 const PACKED_CHAIN_BYTES: usize = 64;
+/// A member takes 16 bytes, so sending the members pays off within 16 such pages.
+const PLAIN_BYTES_PER_MEMBER: usize = 1;
 
 #[derive(Default)]
 pub struct Published {
     copy: RwLock<TableCopy>,
     /// The chains that clients' calls are stuck on, until the planner has been told.
     awaited: Mutex<BTreeSet<ChainId>>,
+    chains_changed: Notify,
 }
 
 #[derive(Default)]
@@ -36,23 +41,38 @@ struct TableCopy {
     pages: Mutex<VecDeque<(PageRequest, Table)>>,
 }
 
-type PageRequest = (u64, Option<KnownMembers>);
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct PageRequest {
+    /// The page has the chains that changed after this revision.
+    pub since: u64,
+    /// They are numbered only if the caller says what it knows.
+    pub known: Option<KnownMembers>,
+    /// Protocol version 10 would skip that field.
+    pub reads_numbered_advice: bool,
+}
 
 impl TableCopy {
-    fn page(&self, (since, known): PageRequest) -> Table {
+    fn page(&self, PageRequest { since, known, reads_numbered_advice }: PageRequest) -> Table {
         let chain_bytes = if known.is_some() { NUMBERED_CHAIN_BYTES } else { PACKED_CHAIN_BYTES };
         let changed =
             self.by_revision.range((Bound::Excluded(since), Bound::Unbounded)).take(PAGE_BYTES / chain_bytes);
-        let mut revision = self.latest.revision;
-        let ids = changed.inspect(|&(&changed_at, _)| revision = changed_at).map(|(_, &id)| id);
-        let (numbered, chains) = match known {
-            Some(known) => {
-                let (numbered, others) = self.chains.encode(ids, known);
-                (Some(numbered.into()), others)
-            }
-            None => (None, self.packed(ids)),
+        let revision = changed.clone().last().map_or(self.latest.revision, |(&changed_at, _)| changed_at);
+        let ids = changed.map(|(_, &id)| id);
+        let mut page = Table { revision, has_more: revision < self.latest.revision, ..self.latest.clone() };
+        let plain_bytes = page.bytes() + ids.clone().count() * PACKED_CHAIN_BYTES;
+        // Each leader numbers the members afresh. A client is sent them only with a page that they shorten enough.
+        let is_worth_numbering =
+            |&known: &_| plain_bytes > self.chains.members_lacked(known) * PLAIN_BYTES_PER_MEMBER;
+        let Some(known) = known.filter(is_worth_numbering) else {
+            return Table { chains: self.packed(ids), ..page };
         };
-        Table { revision, has_more: revision < self.latest.revision, chains, numbered, ..self.latest.clone() }
+        let numbered_advice = reads_numbered_advice.then(|| {
+            let [avoid, slow] =
+                [&mut page.avoid, &mut page.slow].map(|targets| self.chains.encode_targets(targets));
+            NumberedAdvice { avoid, slow }.into()
+        });
+        let (numbered, chains) = self.chains.encode(ids, known);
+        Table { chains, numbered: Some(numbered.into()), numbered_advice, ..page }
     }
 
     fn packed(&self, ids: impl Iterator<Item = ChainId>) -> Vec<PackedChain> {
@@ -70,7 +90,8 @@ impl Published {
         if changed.is_empty() && self.copy.read().latest == latest {
             return;
         }
-        let copy = &mut *self.copy.write();
+        let (mut guard, has_chains) = (self.copy.write(), !changed.is_empty());
+        let copy = &mut *guard;
         copy.chains.grow(latest.chain_count);
         copy.revisions.resize(latest.chain_count as usize, 0);
         for (revision, chain) in changed {
@@ -81,11 +102,14 @@ impl Published {
         }
         copy.latest = latest;
         copy.pages.get_mut().clear();
+        drop(guard);
+        if has_chains {
+            self.chains_changed.notify_waiters();
+        }
     }
 
-    /// A page of the chains that changed after revision `since`. They are numbered if the caller says what it knows.
-    pub fn page(&self, since: u64, known: Option<KnownMembers>) -> Table {
-        let (copy, request) = (self.copy.read(), (since, known));
+    pub fn page(&self, request: PageRequest) -> Table {
+        let copy = self.copy.read();
         if let Some((_, page)) = copy.pages.lock().iter().find(|(earlier, _)| *earlier == request) {
             return page.clone();
         }
@@ -104,6 +128,29 @@ impl Published {
         copy.packed(ids)
     }
 
+    /// As [`Self::awaited_chains`], for those that are newer than the client's. Waits a while for one to become so.
+    pub async fn newer_chains(&self, mut known: Vec<(ChainId, ChainVersion)>) -> Vec<PackedChain> {
+        known.truncate(MAX_CHAINS_ASKED);
+        let count = self.copy.read().latest.chain_count;
+        self.awaited.lock().extend(known.iter().map(|&(id, _)| id).filter(|id| id.0 < count));
+        let newer = || {
+            let copy = self.copy.read();
+            let is_newer =
+                |&&(id, version): &&_| copy.chains.row(id).is_some_and(|row| row.version() > version);
+            copy.packed(known.iter().filter(is_newer).map(|&(id, _)| id))
+        };
+        let until_newer = async {
+            loop {
+                let (change, chains) = (self.chains_changed.notified(), newer());
+                if !chains.is_empty() {
+                    return chains;
+                }
+                change.await;
+            }
+        };
+        timeout(CHAINS_WAIT, until_newer).await.unwrap_or_default()
+    }
+
     /// The chains that have been awaited since the last call.
     pub fn take_awaited(&self) -> BTreeSet<ChainId> {
         std::mem::take(&mut self.awaited.lock())
@@ -112,9 +159,18 @@ impl Published {
 
 #[cfg(test)]
 mod tests {
-    use catena_types::ChainVersion;
+    use std::pin::pin;
+    use std::task::{Context, Poll, Waker};
+
+    use catena_types::{Member, TargetId};
 
     use super::*;
+
+    impl Published {
+        fn page_for(&self, since: u64, known: Option<KnownMembers>) -> Table {
+            self.page(PageRequest { since, known, reads_numbered_advice: true })
+        }
+    }
 
     const CHAINS: u32 = 40_000;
 
@@ -132,7 +188,7 @@ mod tests {
             change(&published, 0..CHAINS, 1);
             let (mut received, mut since, mut has_more) = (Vec::new(), 0, true);
             while has_more {
-                let page = published.page(since, is_numbered.then(|| client.known_members()));
+                let page = published.page_for(since, is_numbered.then(|| client.known_members()));
                 let rows = page.numbered.iter().flat_map(|numbered| client.decode(numbered).unwrap());
                 received.extend(rows.map(|(id, row)| (id.0, row.version().0)));
                 let whole = page.chains.iter().map(|chain| chain.unpack().unwrap());
@@ -144,7 +200,7 @@ mod tests {
             }
             let expected = (0..CHAINS - 1).map(|id| (id, 1)).chain([(0, 2), (CHAINS - 1, 2)]);
             assert!(received.into_iter().eq(expected));
-            assert_eq!(published.page(since, None).chain_bytes(), 0);
+            assert_eq!(published.page_for(since, None).bytes(), 0);
         }
     }
 
@@ -154,5 +210,61 @@ mod tests {
         change(&published, 0..CHAINS, 1);
         assert_eq!(published.awaited_chains(&[ChainId(7), ChainId(CHAINS)]).len(), 1);
         assert_eq!([published.take_awaited(), published.take_awaited()], [[ChainId(7)].into(), [].into()]);
+    }
+
+    /// A new leader's table, with one drive in each chain.
+    fn of_drives(count: u32, avoid: Vec<TargetId>) -> Published {
+        let member = |id: u32| Member { target: TargetId(id.into()), address: ([10, 0, 0, 1], 7100).into() };
+        let chain = |id| Chain { id: ChainId(id), members: vec![member(id)], ..Chain::default() };
+        let published = Published::default();
+        let latest = Table { revision: count.into(), chain_count: count, avoid, ..Table::default() };
+        published.update((1..).zip((0..count).map(chain)).collect(), latest);
+        published
+    }
+
+    #[test]
+    fn a_new_leader_sends_a_client_only_what_has_changed() {
+        let mut client = ChainTable::default();
+        let first = of_drives(2880, Vec::new()).page_for(0, Some(client.known_members()));
+        client.decode(&first.numbered.unwrap()).unwrap();
+        let (successor, known) = (of_drives(2880, Vec::new()), Some(client.known_members()));
+        assert_eq!(successor.page_for(2880, known).bytes(), 0);
+        assert!((1..640).contains(&successor.page_for(2870, known).bytes()));
+    }
+
+    #[test]
+    fn advice_to_avoid_every_drive_takes_a_byte_for_each() {
+        let (mut client, avoid) = (ChainTable::default(), Vec::from_iter((5..=2880).map(TargetId)));
+        let published = of_drives(2880, avoid.clone());
+        client.decode(&published.page_for(0, Some(client.known_members())).numbered.unwrap()).unwrap();
+        let page = published.page_for(2880, Some(client.known_members()));
+        assert!(page.bytes() < 2900);
+        assert_eq!(
+            [client.decode_targets(&page.numbered_advice.unwrap().avoid).unwrap(), page.avoid].concat(),
+            avoid
+        );
+    }
+
+    #[test]
+    fn a_client_of_the_previous_release_gets_all_the_advice_in_the_plain_form() {
+        let (avoid, known) = (Vec::from_iter((5..=2880).map(TargetId)), Some(KnownMembers::default()));
+        let published = of_drives(2880, avoid.clone());
+        assert!(published.page_for(0, known).numbered_advice.is_some());
+        let page = published.page(PageRequest { since: 0, known, reads_numbered_advice: false });
+        assert_eq!((page.avoid, page.numbered_advice, page.numbered.is_some()), (avoid, None, true));
+    }
+
+    #[tokio::test]
+    async fn a_stuck_client_is_answered_when_its_chain_changes() {
+        let (published, mut context) = (Published::default(), Context::from_waker(Waker::noop()));
+        change(&published, 0..CHAINS, 1);
+        let known = [7, 8].map(|id| (ChainId(id), ChainVersion(1))).to_vec();
+        assert_eq!(published.newer_chains(known.clone()).await, []);
+        let mut answer = pin!(published.newer_chains(known));
+        assert!(answer.as_mut().poll(&mut context).is_pending());
+        change(&published, [9], 2);
+        assert!(answer.as_mut().poll(&mut context).is_pending());
+        change(&published, [8], 2);
+        assert_eq!(answer.poll(&mut context), Poll::Ready(published.awaited_chains(&[ChainId(8)])));
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_types::Moment;
-use catena_wire::chain_table::KnownMembers;
 use catena_wire::manager::{Manager, MetaServer, Request, Response, Status};
 use catena_wire::meta::VolumeId;
 use catena_wire::storage::WITNESSES;
@@ -16,13 +15,15 @@ use parking_lot::Mutex;
 
 use crate::cached::Cached;
 use crate::expiries::Expiries;
+use crate::heartbeat_inbox::HeartbeatInbox;
 use crate::hot_files::HotFiles;
 use crate::leadership::{FORMAT, Leadership, PLAN_INTERVAL, stored_records};
 use crate::node_conditions::NodeConditions;
-use crate::page_rate::PageRate;
+use crate::page_rate::{PageRate, SMALL_PAGE_BYTES};
 use crate::partitioned_hosts::PartitionedHosts;
 use crate::planner::Planner;
 use crate::planner_queue::PlannerQueue;
+use crate::published::PageRequest;
 use crate::unreachable::Reports;
 use crate::volume_bytes::VolumeBytes;
 
@@ -50,6 +51,7 @@ pub struct Service {
     node_conditions: NodeConditions,
     statuses: Cached<Option<Status>>,
     planner: PlannerQueue,
+    heartbeats: Arc<HeartbeatInbox>,
     page_rate: PageRate,
 }
 
@@ -57,7 +59,15 @@ impl Handler<Manager> for Service {
     async fn call(self: Arc<Self>, peer: Peer, request: Request) -> Response {
         self.expiries.record(peer, Moment::now());
         let _turn = match (&request, peer.role) {
-            (Request::CheckIn(_) | Request::Table { .. } | Request::Chains(_) | Request::Metas, _) => None,
+            (
+                Request::CheckIn(_)
+                | Request::Table { .. }
+                | Request::Chains(_)
+                | Request::NewerChains(_)
+                | Request::Unreachable(..)
+                | Request::Metas,
+                _,
+            ) => None,
             (_, Role::Client) => Some(self.planner.turn_of(peer.address).await),
             _ => None,
         };
@@ -65,7 +75,10 @@ impl Handler<Manager> for Service {
             (Request::Heartbeat(heartbeat), Role::Server) => {
                 self.hot_files.record(&heartbeat, Moment::now());
                 self.volume_bytes.record(&heartbeat, Moment::now());
-                let mut answer = self.leadership.answer(&heartbeat);
+                if !self.leadership.accepts(&heartbeat).await {
+                    return Response::NotLeader;
+                }
+                let mut answer = self.heartbeats.answer(heartbeat).await;
                 if let Some(Response::Grant(grant)) = &mut answer {
                     grant.overfull_volumes = self.volume_bytes.overfull();
                 }
@@ -107,15 +120,13 @@ impl Handler<Manager> for Service {
                 _,
             ) if peer.scope.is_limited() => Some(needs("unlimited")),
             (Request::Unreachable(leadership, server), _) => {
-                let note = move |planner: &mut Planner, now| {
-                    if peer.role == Role::Server {
-                        planner.note_missed(leadership, server, now);
-                    }
-                    now
-                };
-                let now = self.planner.run(note).await;
-                now.map(|now| self.unreachable.record(leadership, server, peer.address.ip(), now))
-                    .map(|()| Response::Done)
+                if peer.role == Role::Server {
+                    self.planner.run(move |planner, now| planner.note_missed(leadership, server, now)).await;
+                }
+                self.leadership.published().map(|_| {
+                    self.unreachable.record(leadership, server, peer.address.ip(), Moment::now());
+                    Response::Done
+                })
             }
             (Request::UnreachableStorage(servers), _) => {
                 let servers = HashSet::from_iter(servers);
@@ -130,14 +141,25 @@ impl Handler<Manager> for Service {
             (Request::Volume(volume), _) => {
                 self.planner.run(move |planner, _| planner.recall_volume(volume)).await
             }
+            (Request::Settled(volume, mut ids), Role::Server | Role::Admin) => {
+                ids.truncate(catena_wire::manager::MAX_CHAINS_ASKED);
+                self.planner.run(move |planner, _| Response::Settled(planner.settled(volume, &ids))).await
+            }
             (Request::Rollbacks(volume, mut ids), Role::Server | Role::Admin) => {
                 ids.truncate(catena_wire::manager::MAX_CHAINS_ASKED);
                 self.planner.run(move |planner, _| Response::Rollbacks(planner.rollbacks(volume, &ids))).await
             }
-            (Request::Table { since, known }, _) => self.page(since, known).await,
+            (Request::Table { since, known }, _) => {
+                self.page(PageRequest { since, known, reads_numbered_advice: peer.protocol_version >= 11 })
+                    .await
+            }
             (Request::Chains(ids), _) => {
                 self.leadership.published().map(|table| Response::Chains(table.awaited_chains(&ids)))
             }
+            (Request::NewerChains(known), _) => match self.leadership.published() {
+                Some(table) => Some(Response::Chains(table.newer_chains(known).await)),
+                None => None,
+            },
             (Request::Era, _) => self.planner.run(move |planner, _| Response::Era(planner.era())).await,
             (Request::Backup, Role::Admin) => self.back_up().await,
             (Request::Metas, _) => self
@@ -154,6 +176,7 @@ impl Handler<Manager> for Service {
                 | Request::ClaimRoom(_)
                 | Request::RecordVolume(..)
                 | Request::Rollbacks(..)
+                | Request::Settled(..)
                 | Request::ReportRelease(_)
                 | Request::ShowLineage(_)
                 | Request::AskToReformat(_),
@@ -185,7 +208,9 @@ fn within(scope: &Scope, mut metas: Vec<MetaServer>) -> Vec<MetaServer> {
 
 impl Service {
     pub fn new(leadership: Arc<Leadership>, store: catena_store::Role) -> Self {
+        let answering = leadership.clone();
         Self {
+            heartbeats: HeartbeatInbox::new(move |heartbeats| answering.answer(heartbeats)),
             planner: PlannerQueue::start(leadership.clone()),
             leadership,
             store,
@@ -201,10 +226,13 @@ impl Service {
         }
     }
 
-    async fn page(&self, since: u64, known: Option<KnownMembers>) -> Option<Response> {
-        let page = || Some(self.leadership.published()?.page(since, known));
-        let bytes = page()?.chain_bytes();
-        if bytes > 0 && self.page_rate.turn(bytes).await.is_none() {
+    async fn page(&self, request: PageRequest) -> Option<Response> {
+        let page = || Some(self.leadership.published()?.page(request));
+        let (bytes, chain_count) = match page()? {
+            page if page.bytes() <= SMALL_PAGE_BYTES => return Some(Response::Table(page.into())),
+            page => (page.bytes(), page.chain_count),
+        };
+        if self.page_rate.turn(bytes, chain_count).await.is_none() {
             return Some(Response::NotYet);
         }
         // A client that has waited long skips the versions in between.

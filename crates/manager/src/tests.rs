@@ -43,7 +43,7 @@ fn open(directory: &Path) -> Store {
     Store::open(&Location::Embedded(directory.into()), None).unwrap()
 }
 
-fn heartbeat(index: u8) -> Heartbeat {
+pub fn heartbeat(index: u8) -> Heartbeat {
     let id = TargetId(index.into());
     Heartbeat {
         server: format!("storage-{index}"),

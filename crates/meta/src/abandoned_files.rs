@@ -2,10 +2,11 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use catena_os::clock;
 use catena_types::ChainId;
-use tokio::time::sleep;
+use catena_wire::task::sleep;
 
 use crate::term::Term;
 
@@ -16,14 +17,13 @@ const PAUSE_FACTOR: u32 = 10;
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub async fn watch_for_ever(term: &Arc<Term>) -> Infallible {
-    let (mut searched, mut repeat_at) = (Vec::new(), Instant::now());
+    let (mut searched, mut repeat_at) = (Vec::new(), clock::now());
     term.await_witnesses().await;
     loop {
         let chains = term.chunks.abandoned_chains();
-        if !chains.is_empty() && (chains != searched || Instant::now() >= repeat_at) {
+        if !chains.is_empty() && (chains != searched || clock::now() >= repeat_at) {
             let work = search(term, &chains).await;
-            (searched, repeat_at) =
-                (chains, Instant::now() + MIN_REPEAT_INTERVAL + work * PAUSE_FACTOR.pow(2));
+            (searched, repeat_at) = (chains, clock::now() + MIN_REPEAT_INTERVAL + work * PAUSE_FACTOR.pow(2));
         }
         sleep(INTERVAL).await;
     }
@@ -33,9 +33,9 @@ pub async fn watch_for_ever(term: &Arc<Term>) -> Infallible {
 async fn search(term: &Arc<Term>, chains: &[ChainId]) -> Duration {
     let (mut from, mut work) = (None, Duration::ZERO);
     loop {
-        let began = Instant::now();
+        let began = clock::now();
         let (is_found, next) = term.with_volume(|volume| volume.search_abandoned_chains(chains, from));
-        let took = began.elapsed().min(INTERVAL);
+        let took = clock::since(began).min(INTERVAL);
         sleep(took * PAUSE_FACTOR).await;
         match next {
             _ if is_found => sleep(INTERVAL).await,

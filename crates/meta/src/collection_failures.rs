@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use catena_chunk_client::Error;
+use catena_os::Mutex;
 use catena_types::ChainId;
 use catena_wire::conditions::{self, Health};
-use parking_lot::Mutex;
 
 const CONDITION: &str = "collection_fails";
 /// Longer than a chain takes to get over the loss of a member.
@@ -46,11 +46,13 @@ impl Drop for CollectionFailures {
 
 #[cfg(test)]
 mod tests {
+    use catena_os::clock;
+
     use super::*;
 
     #[test]
     fn a_chain_that_keeps_failing_is_reported_until_it_succeeds() {
-        let (failures, began) = (CollectionFailures::default(), Instant::now());
+        let (failures, began) = (CollectionFailures::default(), clock::now());
         let is_raised_after = |chain, has_failed, elapsed| {
             let outcome = if has_failed { Err(Error::Abandoned(ChainId(chain))) } else { Ok(()) };
             failures.watch(ChainId(chain), outcome, began + elapsed);

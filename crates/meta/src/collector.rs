@@ -12,13 +12,13 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::thread::{Builder, sleep};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use catena_chunk_client::Deadline;
+use catena_os::thread::{Builder, sleep};
+use catena_os::{Mutex, clock};
 use catena_types::{ChainId, ChunkId, Era, InodeId, Place};
 use catena_wire::meta::VolumeId;
-use parking_lot::Mutex;
 
 use crate::collection_failures::CollectionFailures;
 use crate::term::Term;
@@ -139,9 +139,9 @@ impl Collector {
 
     fn sweep_volume(&self) {
         let inodes = self.volume.root()..=self.volume.last_inode();
-        let mut due = Instant::now() + FIRST_SWEEP_AFTER;
+        let mut due = clock::now() + FIRST_SWEEP_AFTER;
         while self.pause(OVERFULL_SWEEP_INTERVAL) {
-            let is_due = Instant::now() >= due || self.term.is_overfull.load(Ordering::Relaxed);
+            let is_due = clock::now() >= due || self.term.is_overfull.load(Ordering::Relaxed);
             let unswept = std::mem::take(&mut *self.unswept.lock());
             for chain in self
                 .chains()
@@ -154,7 +154,7 @@ impl Collector {
                 }
             }
             if is_due {
-                due = Instant::now() + SWEEP_INTERVAL;
+                due = clock::now() + SWEEP_INTERVAL;
             }
         }
     }
@@ -191,14 +191,14 @@ impl Collector {
         // A restore can give the chunk back to a file, so the drives must refuse this in a later era.
         let epoch = Era::of_term(self.term.number()).last_epoch();
         let outcome = self.term.chunks.delete(chain, chunk, epoch, deadline);
-        self.failures.watch(chain, outcome, Instant::now()).is_some()
+        self.failures.watch(chain, outcome, clock::now()).is_some()
     }
 
     fn list(&self, chain: ChainId, after: Option<ChunkId>, limit: u32) -> Option<Vec<ChunkId>> {
         self.failures.watch(
             chain,
             self.term.chunks.list(chain, after, limit, Deadline::within(TIMEOUT)),
-            Instant::now(),
+            clock::now(),
         )
     }
 
@@ -208,8 +208,8 @@ impl Collector {
 
     /// Returns whether the term goes on.
     fn pause(&self, span: Duration) -> bool {
-        let until = Instant::now() + span;
-        while !self.term.has_ended() && Instant::now() < until {
+        let until = clock::now() + span;
+        while !self.term.has_ended() && clock::now() < until {
             sleep(IDLE_PAUSE);
         }
         !self.term.has_ended()

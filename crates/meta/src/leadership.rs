@@ -7,16 +7,16 @@ use std::time::{Duration, Instant};
 
 use catena_chunk_client::ChunkClient;
 use catena_monitor::Encoder;
+use catena_os::{Mutex, clock};
 use catena_store::{Leader, Role};
 use catena_types::Era;
 use catena_types::heartbeat::Lineage;
 use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
 use catena_wire::meta::{BackupPage, Error, LogPosition, Meta, Reply, Request, Response};
+use catena_wire::task::{self, sleep, timeout};
 use catena_wire::upgrade::LevelFollower;
 use catena_wire::{Credentials, Handler, Peer, conditions, encoding};
-use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
 
 use crate::drive_witnesses::{Absences, Hearing, Roster, watch_fleet};
 use crate::lineage::LineageGuard;
@@ -35,16 +35,15 @@ const ELECTION_WAIT: Duration = Duration::from_millis(200);
 const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const SCHEDULE_FAILS: &str = "snapshot_schedule_fails";
+const SNAPSHOT_INCOMPLETE: &str = "snapshot_incomplete";
 const UNANNOUNCED: &str = "meta_refused";
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(300);
 /// A leader that cannot reach its witnesses stays out of the election for this long.
 const GIVE_WAY_FOR: Duration = Duration::from_secs(1);
 /// The standby may do no better, so a server gives way at most this often.
 const GIVE_WAY_INTERVAL: Duration = Duration::from_secs(20);
-/// Before this protocol version, `catena trust` gave up the witnesses of an unchecked store without being told to.
-const DELIBERATE_DISMISSALS_FROM: u16 = 10;
 
-/// One meta server: it stands by or leads, and passes requests to the current [`Term`].
+/// One meta server: it stands by or leads, and passes requests to the current term.
 pub struct Leadership {
     address: SocketAddr,
     role: Role,
@@ -114,7 +113,16 @@ impl Leadership {
         Ok(())
     }
 
-    pub async fn lead_one_term(&self) -> anyhow::Result<()> {
+    /// Stands by or leads, until the server must exit.
+    pub async fn run(self: &Arc<Self>) -> anyhow::Result<()> {
+        let announcer = task::spawn(self.clone().announce());
+        let _stop = OnDrop(|| announcer.abort());
+        loop {
+            self.lead_one_term().await?;
+        }
+    }
+
+    async fn lead_one_term(&self) -> anyhow::Result<()> {
         let lineage_guard = self.lineage_guard();
         let Some((leader, reader, lineage_id)) = self.stand_by(&lineage_guard).await? else { return Ok(()) };
         let witnesses =
@@ -148,8 +156,9 @@ impl Leadership {
             collector::start(&term, self.settings.volume)?;
             lineage_guard.follow(lineage_id, || term.durable_revision()).await
         };
-        let may_give_way = || self.gave_way_at.lock().is_none_or(|at| at.elapsed() >= GIVE_WAY_INTERVAL);
+        let may_give_way = || self.gave_way_at.lock().is_none_or(|at| clock::since(at) >= GIVE_WAY_INTERVAL);
         let is_contradicted = tokio::select! {
+            biased;
             () = term.run() => false,
             () = self.watch_usage(&term) => false,
             never = crate::room_claims::renew_for_ever(&term, self.chunks.manager()) => match never {},
@@ -173,7 +182,7 @@ impl Leadership {
 
     async fn give_way(&self, term: &Term) {
         tracing::warn!("giving way to a standby, because this leader cannot reach the volume's witnesses");
-        *self.gave_way_at.lock() = Some(Instant::now());
+        *self.gave_way_at.lock() = Some(clock::now());
         term.end();
         self.term.send_replace(None);
         // If the store does not answer, the term runs out by itself.
@@ -196,7 +205,7 @@ impl Leadership {
         &self,
         lineage_guard: &LineageGuard<'_>,
     ) -> anyhow::Result<Option<(Leader, Reader, u64)>> {
-        let (mut reader, began) = (Reader::default(), Instant::now());
+        let (mut reader, began) = (Reader::default(), clock::now());
         self.role.check_members().await?;
         // Before the log is read, since the formats of a higher level would look like damage.
         self.report_release(true).await?;
@@ -208,7 +217,7 @@ impl Leadership {
             self.role.check_for_loss(hear_drives(lineage_id.is_none())).await?;
         }
         self.report_release(false).await?;
-        tracing::info!(volume = self.settings.volume.0, took = ?began.elapsed(), "loaded; standing by");
+        tracing::info!(volume = self.settings.volume.0, took = ?clock::since(began), "loaded; standing by");
         // A new volume starts in the current era, because an earlier volume with this number may have been
         // lost, and a restored manager would not know of it.
         let era = if reader.revision() == 0 { lineage_guard.era().await? } else { Era::default() };
@@ -222,6 +231,7 @@ impl Leadership {
             }
         };
         let leader = tokio::select! {
+            biased;
             leader = self.role.campaign_with_check(&address, era.first_term(), || hear_drives(false)) => leader?,
             error = follow => return Err(error),
         };
@@ -254,20 +264,22 @@ impl Leadership {
 
     /// Tells the volume how full its store is, and warns of a limit that is near or a schedule that fails.
     async fn watch_usage(&self, term: &Arc<Term>) {
-        let mut warning_due = Instant::now();
-        let _clear = OnDrop(|| conditions::clear(SCHEDULE_FAILS));
+        let mut warning_due = clock::now();
+        let _clear = OnDrop(|| [SCHEDULE_FAILS, SNAPSHOT_INCOMPLETE].into_iter().for_each(conditions::clear));
         loop {
             if let Some(bytes) = self.role.store_bytes().await {
                 term.with_volume(|volume| volume.record_store_bytes(bytes));
             }
             let schedules = term.with_volume(|volume| volume.check_schedules());
             conditions::watch(SCHEDULE_FAILS, "scheduled snapshots are not being taken", schedules);
-            if Instant::now() >= warning_due {
+            let snapshots = term.with_volume(|volume| volume.check_scheduled_snapshots());
+            conditions::watch(SNAPSHOT_INCOMPLETE, "a schedule's newest snapshot is incomplete", snapshots);
+            if clock::now() >= warning_due {
                 for warning in
                     term.with_volume(|volume| volume.usage()).warnings(self.settings.volume.0.into())
                 {
                     tracing::warn!("{warning}");
-                    warning_due = Instant::now() + WARNING_INTERVAL;
+                    warning_due = clock::now() + WARNING_INTERVAL;
                 }
             }
             sleep(USAGE_INTERVAL).await;
@@ -293,7 +305,7 @@ impl Leadership {
     }
 
     /// Tells the manager where this server is, and whether it leads.
-    pub async fn announce(self: Arc<Self>) {
+    async fn announce(self: Arc<Self>) {
         let (mut changes, mut call_rate) = (self.term.subscribe(), CallRate::new());
         let mut has_failed = false;
         loop {
@@ -303,7 +315,7 @@ impl Leadership {
             let calls_per_second = call_rate.sample(&self.metrics);
             let server = MetaServer { volume, address: self.address, term: number, usage, calls_per_second };
             let request = manager::Request::AnnounceMeta(server);
-            let deadline = Instant::now() + 4 * ANNOUNCE_TIMEOUT;
+            let deadline = clock::now() + 4 * ANNOUNCE_TIMEOUT;
             let answer = self.chunks.manager().call(&request, ANNOUNCE_TIMEOUT, deadline).await;
             let had_failed = std::mem::replace(&mut has_failed, answer.is_err());
             match answer {
@@ -346,6 +358,8 @@ impl Handler<Meta> for Leadership {
                 | Request::Accept { .. }
                 | Request::AwaitedWitnesses { .. }
                 | Request::Layout(_)
+                | Request::SilentSessions
+                | Request::EndSilentSession(_)
         );
         let is_for_status_page = matches!(request, Request::Paths { .. });
         if is_for_admins && peer.role != catena_wire::Role::Admin
@@ -354,10 +368,6 @@ impl Handler<Meta> for Leadership {
             return Err(Error::NeedsAdmin);
         }
         if let Request::AwaitedWitnesses { dismiss } = request {
-            if dismiss && peer.protocol_version < DELIBERATE_DISMISSALS_FROM && self.term.borrow().is_none() {
-                tracing::warn!("refusing an earlier release's `catena trust`; run this release's");
-                return Err(Error::Invalid);
-            }
             let awaited = self.absences.awaited();
             self.absences.dismiss(if dismiss { &awaited } else { &[] });
             return Ok(Reply::Witnesses(awaited.into_iter().map(|it| it.name).collect()));

@@ -13,6 +13,7 @@
 //! - `relay` passes on the writes of hosts that cannot reach the chains.
 
 mod abandoned_files;
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 pub mod check;
 mod collection_failures;
 mod collector;
@@ -22,6 +23,7 @@ mod lineage;
 mod log;
 mod metrics;
 mod relay;
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 pub mod restore;
 mod rollbacks;
 mod room_claims;
@@ -45,7 +47,7 @@ use catena_wire::meta::{Meta, VolumeId};
 use catena_wire::upgrade::Reporter;
 use catena_wire::{Credentials, Endpoint, Listener};
 
-use crate::leadership::Leadership;
+pub use crate::leadership::Leadership;
 pub use crate::log::FORMAT;
 pub use crate::volume::Settings;
 
@@ -105,6 +107,7 @@ pub struct Config {
 }
 
 /// Stands by or leads until the process is stopped. On SIGTERM a leader hands over to a standby.
+#[allow(clippy::disallowed_methods, reason = "it is never simulated")]
 pub fn run(config: Config) -> anyhow::Result<()> {
     ensure!(!config.listen.ip().is_unspecified(), "--listen needs an address that clients can reach");
     let source_ip = config.source_ip.or(Some(config.listen.ip()));
@@ -136,15 +139,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 
 async fn serve(listener: Listener, leadership: Arc<Leadership>) -> anyhow::Result<()> {
     let _server = listener.serve::<Meta>(leadership.clone())?;
-    let announcer = tokio::spawn(leadership.clone().announce());
-    let _stop = OnDrop(|| announcer.abort());
-    let lead = async {
-        loop {
-            leadership.lead_one_term().await?;
-        }
-    };
     tokio::select! {
-        outcome = resign_on_sigterm(lead, || leadership.leader()) => outcome,
+        outcome = resign_on_sigterm(leadership.run(), || leadership.leader()) => outcome,
         too_old = leadership.level_follower().until_too_old() => Err(too_old.into()),
     }
 }

@@ -11,15 +11,16 @@
 //! - The manager hears only of revisions that are durable, so the true store is never behind it.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use catena_os::clock;
 use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::Era;
 use catena_types::heartbeat::Lineage;
 use catena_wire::manager::{CHECK_ADDRESSES, Manager, Request, Response, Status};
 use catena_wire::meta::VolumeId;
-use tokio::time::sleep;
+use catena_wire::task::sleep;
 
 use crate::log::Reader;
 use crate::witnesses::History;
@@ -106,7 +107,7 @@ impl LineageGuard<'_> {
     /// Gives the volume a lineage ID if it has none, and records the ID with the manager. Returns `None` if
     /// the leader was deposed.
     pub async fn establish(&self, leader: &Leader, revision: u64) -> anyhow::Result<Option<u64>> {
-        let lineage_id = self.lineage_id().await?.unwrap_or_else(rand::random);
+        let lineage_id = self.lineage_id().await?.unwrap_or_else(catena_os::random);
         let Ok(()) = write_lineage_id(leader, lineage_id).await else { return Ok(None) };
         self.record(Lineage { lineage_id, revision }).await.map(|_| Some(lineage_id))
     }
@@ -136,7 +137,7 @@ impl LineageGuard<'_> {
     pub async fn ask(&self, request: &Request) -> anyhow::Result<Response> {
         loop {
             let outcome =
-                self.manager.call(request, ATTEMPT_TIMEOUT, Instant::now() + 10 * ATTEMPT_TIMEOUT).await;
+                self.manager.call(request, ATTEMPT_TIMEOUT, clock::now() + 10 * ATTEMPT_TIMEOUT).await;
             let was_answered = self.was_answered.fetch_or(outcome.is_ok(), Ordering::Relaxed);
             match outcome {
                 Ok(Response::NotYet) => {}

@@ -15,6 +15,7 @@
 use anyhow::{Context, ensure};
 use catena_store::{Batch, Role};
 use catena_types::{Epoch, Era};
+use catena_wire::task;
 use serde::{Deserialize, Serialize};
 
 use crate::tree::{Change, Rewrite, Tree};
@@ -174,7 +175,7 @@ impl Reader {
     pub async fn catch_up(&mut self, role: &Role) -> anyhow::Result<()> {
         let fetch = |from| {
             let role = role.clone();
-            tokio::spawn(async move { read_page(&role, from).await })
+            task::spawn_beside(async move { read_page(&role, from).await })
         };
         let mut page = read_page(role, self.revision().saturating_sub(1)).await;
         loop {

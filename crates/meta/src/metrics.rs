@@ -1,10 +1,12 @@
 //! A meta server's metrics. Only the leader describes the volume.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use catena_monitor::{Encoder, Histogram, Labels, Timer};
+use catena_os::clock;
 use catena_wire::meta::{Error, Operation, Request, Response, Usage, VolumeId};
 
 use crate::volume::Load;
@@ -31,16 +33,16 @@ impl CallRate {
     const WINDOW: Duration = Duration::from_secs(1);
 
     pub fn new() -> Self {
-        Self { window_start: Instant::now(), calls_at_start: 0, per_second: 0 }
+        Self { window_start: clock::now(), calls_at_start: 0, per_second: 0 }
     }
 
     /// The rate in the last complete window.
     pub fn sample(&mut self, metrics: &Metrics) -> u64 {
-        let elapsed = self.window_start.elapsed();
+        let elapsed = clock::since(self.window_start);
         if elapsed >= Self::WINDOW {
             let calls: u64 = metrics.calls.iter().map(Histogram::count).sum();
             let per_second = ((calls - self.calls_at_start) as f64 / elapsed.as_secs_f64()).round() as u64;
-            *self = Self { window_start: Instant::now(), calls_at_start: calls, per_second };
+            *self = Self { window_start: clock::now(), calls_at_start: calls, per_second };
         }
         self.per_second
     }

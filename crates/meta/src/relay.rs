@@ -11,7 +11,7 @@ use catena_chunk_client::{Deadline, Error as ChunkError, Outcome, Piece};
 use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Refusal};
 use catena_wire::meta::{Error, RelayedWrite, Reply, Response, VolumeId};
 use catena_wire::storage::{self, Route};
-use catena_wire::{Scope, runtime};
+use catena_wire::{Scope, task};
 use tokio::sync::Semaphore;
 
 use crate::rollbacks::OwnVolume;
@@ -96,6 +96,6 @@ impl Relay {
             let _permit = permit;
             work()
         };
-        runtime().spawn_blocking(holding_permit).await.unwrap_or(Err(Error::Busy))
+        task::spawn_blocking(holding_permit).await.unwrap_or(Err(Error::Busy))
     }
 }

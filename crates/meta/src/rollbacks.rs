@@ -1,14 +1,15 @@
 //! Tells a volume of the chains that have been rolled back, inspects chunks on them for it, and lets the leader's own reads and writes ask it about chunks.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use catena_chunk_client::{Arbiter, Deadline, Error, Piece};
+use catena_chunk_client::{Arbiter, Deadline, Error, Outcome, Piece};
+use catena_os::{clock, thread};
 use catena_types::Era;
 use catena_wire::manager::{MAX_CHAINS_ASKED, Request, Response};
 use catena_wire::meta::{DoubtQuery, Verdict, VolumeId};
+use catena_wire::task::sleep;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 
 use crate::term::Term;
 use crate::volume::Volume;
@@ -36,7 +37,7 @@ async fn learn_for_ever(term: &Arc<Term>, volume: VolumeId) {
                 continue;
             }
             let request = Request::Rollbacks(volume.0.into(), wanted);
-            match term.chunks.manager().call(&request, TIMEOUT, Instant::now() + 2 * TIMEOUT).await {
+            match term.chunks.manager().call(&request, TIMEOUT, clock::now() + 2 * TIMEOUT).await {
                 Ok(Response::Rollbacks(rollbacks)) => term.with_volume(|it| it.learn_rollbacks(rollbacks)),
                 answer => tracing::warn!(?answer, "calls on rolled back chains wait until a manager answers"),
             }
@@ -54,25 +55,28 @@ async fn inspect_for_ever(term: &Arc<Term>) {
             _ = done.send(());
         };
         // If no thread can be had, the waiting calls ask again.
-        _ = std::thread::Builder::new().name("inspect".into()).spawn(work);
+        _ = thread::Builder::new().name("inspect".into()).spawn(work);
         _ = ended.await;
     }
 }
 
-/// Finds out which of the chunks that syncs and renames wait for are in doubt. A chain that does not answer is left for the next time.
+/// Finds out which of the chunks that syncs and renames wait for are in doubt or missing. A chain that does not answer is left for the next time.
 fn inspect(term: &Arc<Term>) {
     let ((began, sites), arbiter) = (term.with_volume(Volume::begin_inspections), OwnVolume(term));
-    let inspect = |&(chain, chunk): &_| {
+    let inspect = |&((chain, chunk), length): &(_, Option<u32>)| {
         let deadline = Deadline::within(TIMEOUT).judged_by(&arbiter);
         match term.chunks.read(&mut [Piece::new(chain, chunk, 0, &mut [])], deadline) {
-            Ok(_) => Some(((chain, chunk), false)),
+            Ok(outcomes) => {
+                let is_whole = |length| matches!(outcomes[0], Outcome::Filled { chunk_length, .. } if chunk_length >= length);
+                Some(((chain, chunk), !length.is_none_or(is_whole)))
+            }
             Err(Error::InDoubt { .. } | Error::Corrupt { .. } | Error::Abandoned(_)) => {
                 Some(((chain, chunk), true))
             }
             Err(_) => None,
         }
     };
-    let by_chain = Vec::from_iter(sites.chunk_by(|one, next| one.0 == next.0));
+    let by_chain = Vec::from_iter(sites.chunk_by(|one, next| one.0.0 == next.0.0));
     let found =
         in_parallel(&by_chain, INSPECTING_THREADS, |sites| Vec::from_iter(sites.iter().map_while(inspect)));
     term.with_volume(|volume| volume.end_inspections(began, found.into_iter().flatten()));

@@ -7,10 +7,10 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use catena_os::Mutex;
 use catena_store::Leader;
 use catena_types::Moment;
-use parking_lot::Mutex;
-use tokio::time::sleep;
+use catena_wire::task::sleep;
 
 /// A stall is counted in steps, so that a pause of this process, or a lack of processor time, uses up few of them.
 const STEP: Duration = Duration::from_millis(100);

@@ -5,21 +5,23 @@
 //! connections alive. One thread commits, so each group holds whatever arrived while the one before it was on
 //! its way.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use catena_chunk_client::ChunkClient;
 use catena_monitor::Histogram;
+use catena_os::collections::HashMap;
+use catena_os::{Condvar, Mutex, thread};
 use catena_store::{Batch, Deposed, Leader};
 use catena_types::Moment;
 use catena_wire::meta::{Error, LogPosition, Request, Response, Timestamp, VolumeId};
-use catena_wire::{CredentialsId, Peer, Scope, runtime};
-use parking_lot::{Condvar, Mutex};
+use catena_wire::task::{sleep, timeout};
+use catena_wire::{CredentialsId, Peer, Scope, task};
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{sleep, timeout};
 
 use crate::drive_witnesses::{Absences, Fleet, Interruption, Need, Recorder, Roster};
 use crate::log::Writer;
@@ -78,8 +80,8 @@ impl State {
     }
 }
 
-/// A request with the scope and the ID of its sender's credentials, or `None` for a barrier.
-type Input = Option<(Scope, CredentialsId, Request)>;
+/// A request with its sender, or `None` for a barrier.
+type Input = Option<(Scope, CredentialsId, IpAddr, Request)>;
 
 /// Bounded by the calls that each connection may have in flight.
 #[derive(Default)]
@@ -106,9 +108,10 @@ impl Term {
         let durable_revision = log.revision().into();
         let mut volume = Volume::new(settings, leader.term(), tree, log, now());
         volume.set_supply(Supply::Awaited);
+        volume.learn_abandoned_chains(chunks.abandoned_chains());
         let working = leader.clone();
         volume.on_progress = OnProgress(Box::new(move || working.record_progress()));
-        let state = Mutex::new(State { volume, waiting: HashMap::new(), tickets: 0 });
+        let state = Mutex::new(State { volume, waiting: HashMap::default(), tickets: 0 });
         Arc::new(Self {
             leader,
             chunks,
@@ -199,12 +202,13 @@ impl Term {
                 term.contradict();
             }
         };
-        std::thread::Builder::new().name("commit".into()).spawn(commit).map(drop)
+        thread::Builder::new().name("commit".into()).spawn(commit).map(drop)
     }
 
     /// Returns when the leader has been deposed.
     pub async fn run(self: &Arc<Self>) {
         tokio::select! {
+            biased;
             () = self.leader.deposed() => {}
             () = self.tick_for_ever() => {}
             never = self.commit_watch.count_for_ever(&self.leader) => match never {},
@@ -225,7 +229,7 @@ impl Term {
     }
 
     pub async fn request(self: &Arc<Self>, sender: &Peer, request: Request) -> Response {
-        self.ask(Some((sender.scope, sender.id, request))).await
+        self.ask(Some((sender.scope, sender.id, sender.address.ip(), request))).await
     }
 
     /// Waits until every change so far is durable, and this server has proved that it still leads.
@@ -235,7 +239,7 @@ impl Term {
 
     /// Blocks on a [`Self::barrier`], and returns whether it succeeded. For threads outside the runtime.
     pub fn confirm(self: &Arc<Self>) -> bool {
-        runtime().block_on(self.barrier()).is_ok()
+        task::block_on(self.barrier()).is_ok()
     }
 
     pub fn with_volume<T>(self: &Arc<Self>, action: impl FnOnce(&mut Volume) -> T) -> T {
@@ -268,8 +272,11 @@ impl Term {
             for (input, sender) in inputs.into_iter().filter(|_| !self.has_ended()) {
                 let ticket = state.ticket_for(sender);
                 match input {
-                    Some((scope, id, request)) => {
-                        state.volume.request_within(&scope, id, ticket, request, now())
+                    Some((scope, id, address, request)) => {
+                        let joiner =
+                            if let Request::Join(join) = &request { Some(join.client) } else { None };
+                        state.volume.request_within(&scope, id, ticket, request, now());
+                        joiner.inspect(|&client| state.volume.record_address(&scope, client, address));
                     }
                     None => state.volume.barrier(ticket),
                 }
@@ -279,7 +286,7 @@ impl Term {
         inbox.is_being_served = !inbox.inputs.is_empty();
         if inbox.is_being_served {
             let term = self.clone();
-            runtime().spawn(async move { term.serve_inbox() });
+            task::spawn(async move { term.serve_inbox() });
         }
     }
 
@@ -314,7 +321,7 @@ impl Term {
     /// A job needs no proof of leadership: whatever a deposed leader writes, its successor fences or ignores.
     fn start(self: &Arc<Self>, job: Job) {
         let term = self.clone();
-        runtime().spawn_blocking(move || {
+        task::spawn_blocking(move || {
             let result = worker::perform(&term.chunks, &OwnVolume(&term), &job, &|| term.has_ended());
             if !term.has_ended() {
                 term.with_volume(|volume| volume.finished(job.inode, result, now()));
@@ -335,9 +342,9 @@ impl Term {
             };
             self.leader.use_format_level(self.chunks.format_level());
             let _timer = commits.time();
-            batches.into_iter().try_for_each(|batch| {
-                self.commit_watch.time(|| self.leader.commit_blocking(batch, runtime().handle()))
-            })?;
+            batches
+                .into_iter()
+                .try_for_each(|batch| self.commit_watch.time(|| self.leader.commit_blocking(batch)))?;
             self.durable_revision.store(revision, Ordering::Relaxed);
             drives.record(need)?;
             self.with_volume(Volume::committed);
@@ -368,6 +375,7 @@ impl Term {
                     volume.postpone_expiry(Moment::now());
                 }
                 volume.raise_format_level(self.chunks.format_level());
+                volume.learn_abandoned_chains(self.chunks.abandoned_chains());
                 volume.tick(now());
             });
             sleep(TICK).await;

@@ -12,11 +12,11 @@
 use std::time::Duration;
 
 use anyhow::Context;
+use catena_os::Mutex;
 use catena_store::{Batch, Deposed, Leader, Role};
 use catena_types::heartbeat::Lineage;
 use catena_wire::meta::LogPosition;
 use catena_wire::{Credentials, CredentialsId, Signature};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const HISTORY_KEY: &[u8] = b"history";
@@ -48,7 +48,7 @@ impl History {
 
     /// Adds a term that begins on a store with this lineage.
     pub fn begin_term(mut self, lineage: Lineage) -> Witnesses {
-        let term_id = rand::random();
+        let term_id = catena_os::random();
         self.terms.push((term_id, lineage.revision));
         self.terms.drain(..self.terms.len().saturating_sub(MAX_TERMS));
         Witnesses { history: self, lineage_id: lineage.lineage_id, term_id }

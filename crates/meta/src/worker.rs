@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use catena_chunk_client::{Arbiter, ChunkClient, Deadline, Error, Outcome, Piece};
+use catena_os::{clock, thread};
 use catena_types::{
     Buffer, CHUNK_BYTES, ChainId, ChunkId, FilePart, Layout, Operation, Patch, Payload, Place, Refusal, Run,
     Stripe,
@@ -40,7 +41,7 @@ pub fn perform(
         &Work::Copy { chain, chunk, length } => worker.copy(chain, chunk, length),
     };
     if result == Err(JobError::Stalled) {
-        std::thread::sleep(PAUSE_AFTER_STALL);
+        thread::sleep(PAUSE_AFTER_STALL);
     }
     result
 }
@@ -54,9 +55,9 @@ pub fn in_parallel<T: Sync, R: Send>(items: &[T], threads: usize, action: impl F
             .map(&action)
             .collect::<Vec<_>>()
     };
-    std::thread::scope(|scope| {
+    thread::scope(|scope| {
         // If a thread cannot be had, the others do its share.
-        let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
+        let spawn = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
         let helpers: Vec<_> = (1..threads.min(items.len())).filter_map(spawn).collect();
         let mut results = work();
         results
@@ -135,7 +136,7 @@ impl Worker<'_> {
     }
 
     fn repair(&self, chains: &[ChainId], trim: Option<(u64, Place, u32)>) -> Result<Layout, JobError> {
-        let began = Instant::now();
+        let began = clock::now();
         let fence = |&chain: &ChainId| self.fence(chain, began).err().map(|error| (chain, error));
         let failures = Vec::from_iter(in_parallel(chains, THREADS_PER_JOB, fence).into_iter().flatten());
         if let Some((_, error)) = failures.first() {
@@ -166,7 +167,7 @@ impl Worker<'_> {
 
     /// Once the job has waited in vain for a second copy, one is enough if readers are waiting too.
     fn accepts_one_copy(&self, began: Instant) -> bool {
-        self.job.blocks_readers && began.elapsed() >= JOB_TIMEOUT
+        self.job.blocks_readers && clock::since(began) >= JOB_TIMEOUT
     }
 
     fn fence(&self, chain: ChainId, began: Instant) -> Result<(), Error> {
@@ -239,9 +240,10 @@ impl Worker<'_> {
 
     /// Makes a call to a chain, with a deadline that lets the chain be slow.
     fn on_chain<T>(&self, chain: ChainId, may_move: bool, call: impl FnOnce(Deadline<'_>) -> T) -> T {
-        let began = Instant::now();
-        let gives_up =
-            || (self.cancelled)() || began.elapsed() >= JOB_TIMEOUT && self.should_give_up(chain, may_move);
+        let began = clock::now();
+        let gives_up = || {
+            (self.cancelled)() || clock::since(began) >= JOB_TIMEOUT && self.should_give_up(chain, may_move)
+        };
         call(Deadline::within(SLOW_CHAIN_TIMEOUT).unless(&gives_up).judged_by(self.arbiter))
     }
 

@@ -12,6 +12,7 @@ use zerocopy::{FromZeros, IntoBytes};
 use crate::adapter::Adapter;
 use crate::calls::Calls;
 use crate::fuse::abi::IoctlIn;
+use crate::fuse::followed_nodes::FollowedNodes;
 use crate::fuse::{Device, Request};
 use crate::memory::{MIN_MIB, Memory};
 use crate::snapshots;
@@ -43,8 +44,15 @@ pub struct Kernel {
 
 impl Kernel {
     pub fn new(client: Client) -> std::io::Result<Self> {
-        let adapter = Adapter::new(client, Arc::new(Device::null()?), None, 1 << 20, &Default::default())
-            .map_err(std::io::Error::other)?;
+        let adapter = Adapter::new(
+            client,
+            Arc::new(Device::null()?),
+            None,
+            1 << 20,
+            &Default::default(),
+            FollowedNodes::create()?,
+        )
+        .map_err(std::io::Error::other)?;
         Ok(Self { adapter, memory: Memory::new((MIN_MIB as usize) << 20, 0), calls: Calls::default() })
     }
 

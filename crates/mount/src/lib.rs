@@ -13,6 +13,7 @@
 //! caching is the client's, under leases. What users may rely on is in `docs/semantics.md`.
 
 mod adapter;
+mod buffering;
 mod calls;
 mod fuse;
 #[cfg(fuzzing)]
@@ -22,6 +23,8 @@ mod kernel;
 mod link;
 mod memory;
 mod metrics;
+mod older_releases;
+mod overdue_pages;
 mod privileges;
 mod root;
 mod serving;
@@ -29,10 +32,12 @@ pub mod snapshots;
 mod spin;
 mod split;
 mod supervisor;
+mod syncs;
 mod workers;
 
 use std::path::PathBuf;
 
+use crate::fuse::SyncPath;
 pub use crate::fuse::{FILE_SYSTEM_TYPES, SharedMappings, check_device, wanted_pages};
 pub use crate::privileges::check_privileges;
 use crate::supervisor::guard::{self, GUARD_VARIABLE};
@@ -58,7 +63,7 @@ pub struct Config {
     // journal entry covers it; see docs/security.md.
     #[arg(long)]
     pub read_only: bool,
-    /// Mount with the type fuseblk.catena where that is possible, which takes a loop device and Linux 6.18. Otherwise
+    /// Mount with the type fuseblk.catena where that is possible, which takes a loop device. Otherwise
     /// `syncfs` and `sync` do not reach the mount, so it buffers no writes [default: true]
     #[arg(long, env = "CATENA_SYNCFS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
@@ -69,6 +74,12 @@ pub struct Config {
     // `close`. See journal/one-kind-of-mount.md.
     #[arg(long)]
     pub buffer_without_syncfs: bool,
+    /// Learn of `syncfs` through the loop device, as before Linux 6.18, and buffer writes. For testing
+    // Lets a new kernel test what older ones use; it gains nothing. Off because from Linux 6.16 on, only one call of
+    // `syncfs` would report the death of all the mount's processes. Set it only in tests. See
+    // journal/syncfs-through-the-loop-device.md.
+    #[arg(long, env = "CATENA_SYNC_BLOCK", hide = true)]
+    pub sync_block: bool,
     /// Memory for the reads and writes that are being served; further callers wait
     #[arg(long, value_name = "MIB", default_value_t = 384, value_parser = clap::value_parser!(u32).range(i64::from(memory::MIN_MIB)..))]
     pub call_memory_mib: u32,
@@ -109,6 +120,9 @@ pub fn run(config: Config, settings: &str, on_ready: impl FnOnce(bool)) -> anyho
     if let Ok(connection) = std::env::var(GUARD_VARIABLE) {
         return guard::run(&connection);
     }
+    if let Ok(orders) = std::env::var(syncs::ERRAND_VARIABLE) {
+        return syncs::run_errand(&orders);
+    }
     if !privileges::names_snapshot(&config.subdir) {
         check_privileges()?;
     }
@@ -121,8 +135,12 @@ pub fn run(config: Config, settings: &str, on_ready: impl FnOnce(bool)) -> anyho
                     "`allow-split-calls` has no effect, because the mount joins split calls; remove it from /etc/fstab and catena.toml"
                 );
             }
-            let syncfs = config.syncfs.unwrap_or(true);
-            supervisor::run(&config.mount_point, config.pid_file, syncfs, settings, || on_ready(false))
+            let syncs = match config.syncfs {
+                Some(false) => SyncPath::None,
+                _ if config.sync_block => SyncPath::Block,
+                _ => SyncPath::of_this_kernel(),
+            };
+            supervisor::run(&config.mount_point, config.pid_file, syncs, settings, || on_ready(false))
         }
     }
 }

@@ -14,6 +14,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use signal_hook::iterator::Signals;
 
+use crate::fuse::followed_nodes::FollowedNodes;
 use crate::serving::Event;
 use crate::supervisor::protocol::{Channel, Order, Report};
 use crate::supervisor::succession::{Descriptors, Succession};
@@ -82,15 +83,18 @@ impl Link {
         self.supervisor.send(&report, descriptor).context("cannot reach the supervisor")
     }
 
-    /// Returns the recovery table's file.
-    pub fn await_table(&self) -> Result<OwnedFd> {
+    /// Returns the recovery table's file, and the list of followed nodes.
+    pub fn await_table(&self) -> Result<(OwnedFd, FollowedNodes)> {
         let Event::Ordered(Order::Resume { oom_score_adjustment }, descriptors) = self.events.recv()? else {
             bail!("the supervisor has not sent the recovery table");
         };
         if let Some(adjustment) = oom_score_adjustment {
             let _ = std::fs::write(OOM_SCORE_FILE, adjustment.to_string());
         }
-        descriptors.into_iter().next().context("the recovery table is missing")
+        let mut descriptors = descriptors.into_iter();
+        let table = descriptors.next().context("the recovery table is missing")?;
+        // A supervisor of the previous release has no list, but one that this process starts will use this one.
+        Ok((table, descriptors.next().map_or_else(FollowedNodes::create, FollowedNodes::open)?))
     }
 }
 

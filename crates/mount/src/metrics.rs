@@ -2,6 +2,7 @@
 //! of mounts, so requests are grouped into a few kinds to limit the number of time series.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catena_client::Client;
@@ -10,6 +11,7 @@ use rustix::io::Errno;
 
 use crate::calls::Calls;
 use crate::fuse::abi::opcode::*;
+use crate::fuse::{MappedNodes, paused};
 
 const KINDS: [&str; 5] = ["read", "write", "sync", "lookup", "change"];
 /// Other errors, such as a missing name, are ordinary answers.
@@ -20,6 +22,8 @@ pub struct Metrics {
     calls: [Histogram; KINDS.len()],
     errors: [AtomicU64; ERRORS.len()],
     pub lacks_syncfs: AtomicBool,
+    /// It has the supervisor's count of paused processes.
+    pub mapped: OnceLock<Arc<MappedNodes>>,
 }
 
 /// The request's index in `KINDS`. `None` for requests that wait on purpose, or that no application waits for.
@@ -63,7 +67,9 @@ pub fn measure(calls: &Calls, client: &Client, encoder: &mut Encoder) {
     encoder.gauge("catena_mount_write_behind_bytes", &[], health.write_behind_bytes, "Written, and not yet on the chains.");
     encoder.gauge("catena_mount_cached_bytes", &[], health.cached_bytes, "File data that has been read and kept.");
     encoder.gauge("catena_mount_read_ahead_bytes", &[], health.read_ahead_bytes, "Fetched ahead, and not yet read.");
+    let paused = paused::count() + calls.metrics.mapped.get().map_or(0, |it| it.paused_by_supervisor().load(Relaxed));
     for (name, count, help) in [
+        ("catena_mount_paused_processes_total", paused, "Processes that were paused, so that they could not use stale pages."),
         ("catena_mount_read_bytes_total", counters.read_bytes, "Read from the chains."),
         ("catena_mount_written_bytes_total", counters.written_bytes, "Written to the chains."),
         ("catena_mount_chunk_reads_total", counters.reads, "Pieces of chunks read."),

@@ -1,12 +1,12 @@
 //! A serving process: connects to the cluster, takes the mount over from its predecessor, and serves until its
 //! supervisor has it stop or hand over. `supervisor/protocol.rs` shows the order of the steps.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -20,17 +20,22 @@ use catena_wire::{Claims, Credentials};
 use parking_lot::RwLockWriteGuard;
 
 use crate::adapter::Adapter;
+use crate::buffering::Buffering;
 use crate::calls::Calls;
-use crate::fuse::own_mount::OwnMount;
-use crate::fuse::{Device, MappedNodes, own_calls, reply_memory, slots};
+use crate::fuse::core_signals::CORE_SIGNALS;
+use crate::fuse::own_mount::{self, OwnMount};
+use crate::fuse::paused::{Pause, Users};
+use crate::fuse::sync_block::SyncBlock;
+use crate::fuse::{Device, MappedNodes, kernel_functions, own_calls, reply_memory, slots};
 use crate::kernel::nodes::ROOT_NODE;
 use crate::link::Link;
 use crate::memory::Memory;
 use crate::privileges::{check_privileges, names_snapshot, proc_id};
 use crate::supervisor::protocol::{FIRST, MountOptions, MountState, Order, REPLACEMENT, RESTART, Report};
 use crate::supervisor::succession::{Descriptors, Succession};
+use crate::syncs::{Start, Syncs};
 use crate::workers::Workers;
-use crate::{Config, metrics, root};
+use crate::{Config, metrics, older_releases, overdue_pages, root};
 
 /// How long buffered writes may take to become durable before a handover. Calls go on meanwhile.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -55,6 +60,16 @@ pub enum Event {
     Failed(std::io::Error),
 }
 
+/// Programs have modified so many pages just before a handover that some cannot be dropped.
+#[derive(Debug)]
+struct PagesAreLeft;
+
+impl std::fmt::Display for PagesAreLeft {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("some mapped pages cannot be dropped; try again")
+    }
+}
+
 struct Server {
     client: Client,
     table: RecoveryTable,
@@ -66,6 +81,7 @@ pub fn run(config: Config, settings: String, role: &str) -> Result<()> {
     let link = Link::open()?;
     exit_in_place_of_dumping_core()?;
     if role == REPLACEMENT {
+        older_releases::check_predecessors()?;
         check_credentials_are_elsewhere(&config)?;
         if check_privileges().is_ok() {
             check_own_calls(own_calls::check_system_calls)?;
@@ -142,7 +158,6 @@ impl Server {
             subdir: config.subdir.clone(),
             read_only: config.read_only || credentials.claims().scope.is_read_only(),
             max_request_kib: config.max_request_kib,
-            syncfs: config.syncfs == Some(true),
         };
         let calls = Arc::new(Calls::default());
         let measured = Arc::new(OnceLock::new());
@@ -151,11 +166,13 @@ impl Server {
             options: options.clone(),
             settings: settings.clone(),
             proc_id: proc_id(),
-            answers_syncfs: true,
+            lists_followed_nodes: true,
+            attends_to_sync_block: true,
         };
         link.report_with(report, metrics_socket.as_ref().map(AsFd::as_fd))?;
 
-        let table_file = link.await_table()?;
+        let (table_file, followed) = link.await_table()?;
+        let followed_file = followed.as_fd().try_clone_to_owned()?;
         let table = RecoveryTable::open(table_file.try_clone()?).context("cannot open the recovery table")?;
         let client = prepared.resume(table.clone()).context("cannot reach the cluster")?;
         let root = root::find(&client, &config.subdir, &table)?;
@@ -165,28 +182,13 @@ impl Server {
         measured.get_or_init(|| client.clone());
         link.report(Report::Resumed {})?;
 
-        let Event::Ordered(Order::Serve { negotiated, mount }, descriptors) = link.events.recv()? else {
+        let Event::Ordered(Order::Serve { negotiated, mount, has_sync_block }, mut descriptors) =
+            link.events.recv()?
+        else {
             bail!("the supervisor has not sent /dev/fuse");
         };
         let makes_own_calls = check_privileges().is_ok();
-        ensure!(
-            mount.is_some() || !makes_own_calls || role != REPLACEMENT,
-            "the mount's supervisor is too old for this release; unmount, and mount again"
-        );
-        let lacks_syncfs =
-            !options.read_only && !names_snapshot(&config.subdir) && !gets_syncfs(mount.as_ref());
-        let buffers_writes = !lacks_syncfs || config.buffer_without_syncfs;
-        calls.metrics.lacks_syncfs.store(!buffers_writes && config.syncfs != Some(false), Relaxed);
-        if !buffers_writes {
-            tracing::warn!(
-                "the kernel sends this mount no syncfs, so each write waits until it is durable; to buffer writes, set \
-                 buffer-without-syncfs, after which only fsync and close save them, and syncfs and sync do not"
-            );
-        } else if lacks_syncfs {
-            tracing::warn!(
-                "syncfs and sync save nothing on this mount, because buffer-without-syncfs is set"
-            );
-        }
+        let sync_block = descriptors.pop_if(|_| has_sync_block).map(SyncBlock::inherit).transpose()?;
         let mut descriptors = descriptors.into_iter();
         let (device_file, slots_file) =
             descriptors.next().zip(descriptors.next()).context("/dev/fuse is missing")?;
@@ -201,22 +203,39 @@ impl Server {
                 OwnMount { mount_point, number, device: device.clone(), is_read_only: options.read_only };
             own.serve().context("cannot make a private mount, which a read-only mount needs (Linux 5.15)")?;
         }
+        kernel_functions::check_soon();
         let copy_bytes = (config.mapping_copies_mib as usize) << 20;
-        let mut adapter = Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table)?;
+        let mut adapter =
+            Adapter::new(client.clone(), device.clone(), read_ahead, copy_bytes, &table, followed)?;
         adapter.is_read_only = options.read_only;
-        if !buffers_writes {
-            adapter.stop_buffering();
+        let buffering = Buffering::new(&config, calls.clone());
+        adapter.buffers_writes = buffering.is_on.clone();
+        if let Some((block, mount)) = sync_block.zip(mount.clone()) {
+            let (device, settings) = (device.clone(), settings.clone());
+            let start = Start { is_first: role == FIRST, needs_no_tripwire: config.sync_block };
+            adapter.syncs = Some(Syncs::start(block, device, mount, settings, buffering, start)?);
+        } else {
+            buffering
+                .decide(options.read_only || names_snapshot(&config.subdir) || gets_syncfs(mount.as_ref()));
         }
         adapter.set_root(root);
         let memory = Memory::new(call_bytes, zero_copy_bytes);
         keep_setting_deadline(client.clone(), adapter.mapped.clone())?;
+        calls.metrics.mapped.get_or_init(|| adapter.mapped.clone());
         if let Some(mount) = mount {
+            overdue_pages::keep_watching(client.clone(), mount.device_number, adapter.mapped.clone())?;
             let descriptors = Descriptors {
                 table: table_file,
                 device: device_file,
                 slots: slots_file,
+                followed_nodes: followed_file,
                 mapped_nodes: Some(adapter.mapped.as_fd().try_clone_to_owned()?),
                 read_ahead: read_ahead_file,
+                sync_block: adapter
+                    .syncs
+                    .as_ref()
+                    .map(|it| it.block.as_fd().try_clone_to_owned())
+                    .transpose()?,
                 metrics_socket,
             };
             link.outlive_supervisor(
@@ -226,6 +245,7 @@ impl Server {
         }
         let workers =
             Workers::start(device, slots, role == RESTART, adapter, memory, calls, link.sender.clone())?;
+        workers.adapter.syncs.iter().try_for_each(|syncs| syncs.serve_with(workers.clone()))?;
         if role == FIRST && makes_own_calls {
             check_own_calls(|| own_calls::open_node(ROOT_NODE).map(drop))?;
         }
@@ -234,17 +254,31 @@ impl Server {
 
     /// Stops serving, and leaves everything in the recovery table. After an error, serving goes on as before.
     fn hand_over(&self) -> Result<()> {
+        match self.try_to_hand_over() {
+            Err(error) if error.is::<PagesAreLeft>() => {
+                let reason = "it keeps using mapped pages, which a handover must drop";
+                let users = Users::AllMappers(HashSet::new());
+                let _pause = Pause::begin(own_mount::number()?, users, reason);
+                self.try_to_hand_over()
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn try_to_hand_over(&self) -> Result<()> {
         let began = Instant::now();
         with_timeout(FLUSH_TIMEOUT, || self.client.drop_open_pages()).context("cannot drop mapped pages")?;
         let _small_backlog = with_timeout(FLUSH_TIMEOUT, || self.client.flush_for_handover())
             .context("cannot make buffered writes durable")?;
         self.workers.adapter.prepare_hand_over();
+        let stop_saving = |syncs| Syncs::stop_saving(syncs, FLUSH_TIMEOUT).context("a syncfs did not finish");
+        let no_saves = self.workers.adapter.syncs.as_deref().map(stop_saving).transpose()?;
         let flush_time = began.elapsed();
         let (stopped_at, no_raises) = self.quiesce()?;
         let quiesce_time = stopped_at.elapsed();
         self.save_and_close().inspect_err(|_| self.workers.resume())?;
         // The table is closed, so the successor would not learn of a raise between now and this process's exit.
-        std::mem::forget(no_raises);
+        std::mem::forget((no_raises, no_saves));
         tracing::info!(?flush_time, ?quiesce_time, calls_stopped_for = ?stopped_at.elapsed(), "handed over");
         Ok(())
     }
@@ -280,7 +314,7 @@ impl Server {
 
     fn save_and_close(&self) -> Result<()> {
         let _records = self.workers.adapter.hand_over()?;
-        self.workers.adapter.drop_last_pages();
+        ensure!(self.workers.adapter.drop_last_pages(), PagesAreLeft);
         with_timeout(LAST_FLUSH_TIMEOUT, || self.client.hand_over())
             .context("cannot make the last writes durable")?;
         self.table.close();
@@ -321,11 +355,11 @@ fn keep_setting_deadline(client: Client, mapped: Arc<MappedNodes>) -> std::io::R
 /// Before it dumps core, the kernel waits for every thread to stop, even if core files are turned off. A thread that
 /// waits in the kernel for a page stops only once a successor has read that page, and none would ever start.
 fn exit_in_place_of_dumping_core() -> std::io::Result<()> {
-    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
+    use libc::{SIGQUIT, SIGXCPU, SIGXFSZ};
     extern "C" fn exit(signal: i32) {
         signal_hook::low_level::exit(128 + signal)
     }
-    for signal in [SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ] {
+    for signal in CORE_SIGNALS {
         // SAFETY: zeros are a valid `sigaction`, both pointers are valid for the calls, and the handler only calls
         // `_exit`, which is async-signal-safe.
         let status = unsafe {

@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd};
 
-use catena_client::{Schedule, ScheduleInfo, SnapshotInfo};
+use catena_client::{Omission, Schedule, ScheduleInfo, SnapshotInfo};
 use catena_types::InodeId;
 use catena_wire::encoding;
 use catena_wire::meta::Name;
@@ -36,6 +36,11 @@ pub(crate) enum Request {
         change: Change,
     },
     ListSchedules,
+    /// The first few of a snapshot's incomplete files, after `skipped` of them.
+    ListOmissions {
+        name: Name,
+        skipped: usize,
+    },
 }
 
 /// Something to do in the directory that the permit is for.
@@ -65,6 +70,7 @@ pub(crate) enum Reply {
     UnknownPermit,
     Snapshots(Vec<SnapshotInfo>),
     Schedules(Vec<ScheduleInfo>),
+    Omissions(Vec<Omission>),
 }
 
 /// Takes a snapshot of an open directory's tree.
@@ -90,6 +96,19 @@ pub fn list(directory: impl AsFd) -> io::Result<Vec<SnapshotInfo>> {
         match call(&directory, &Request::List { after: all.last().map_or(InodeId(0), |last| last.root) })? {
             Reply::Snapshots(page) if page.is_empty() => return Ok(all),
             Reply::Snapshots(page) => all.extend(page),
+            _ => return Err(unexpected_reply()),
+        }
+    }
+}
+
+/// Names the [incomplete files](SnapshotInfo::incomplete_files) of one of an open directory's snapshots. The caller must own the
+/// directory or be root.
+pub fn omissions(directory: impl AsFd, name: &[u8]) -> io::Result<Vec<Omission>> {
+    let mut all = Vec::new();
+    loop {
+        match call(&directory, &Request::ListOmissions { name: name.to_vec(), skipped: all.len() })? {
+            Reply::Omissions(page) if page.is_empty() => return Ok(all),
+            Reply::Omissions(page) => all.extend(page),
             _ => return Err(unexpected_reply()),
         }
     }

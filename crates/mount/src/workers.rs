@@ -27,6 +27,7 @@ use crate::adapter::{Adapter, is_write_back};
 use crate::calls::{Call, Calls};
 use crate::fuse::abi::{InHeader, InterruptIn, LockIn, READ_LOCKOWNER, TransferIn, WriteOut, opcode};
 use crate::fuse::slots::{SLOT_COUNT, Slot};
+use crate::fuse::sync_errors::HiddenFile;
 use crate::fuse::{Device, Request, is_linux_at_least};
 use crate::gate::Gate;
 use crate::kernel::write_backs::KEEPS_PAGES_IN_WRITE_BACK;
@@ -140,6 +141,8 @@ impl Workers {
             .queue
             .await_receivers
             .get_or_init(|| Box::new(move || asked.gate.await_receivers()));
+        let asked = workers.clone();
+        std::thread::Builder::new().name("surveys".into()).spawn(move || asked.adapter.keep_surveying())?;
         let requests = inherited.iter().filter_map(|slot| slot.reclaim(&workers.device));
         requests.for_each(|request| workers.adapter.writes_in_flight.receive(&request));
         inherited.into_iter().try_for_each(|slot| workers.spawn(Some(slot)))?;
@@ -150,6 +153,10 @@ impl Workers {
     /// Once this returns, no call is under way and none will succeed, so a final flush misses nothing.
     pub fn stop(&self) {
         self.calls.close();
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.calls.is_closed()
     }
 
     /// Stops receiving, waits until no call is running, and returns when it stopped. A call may be waiting for the cluster, or
@@ -252,6 +259,9 @@ impl Workers {
             }
             self.gate.end_receiving(slot);
             self.note_request(request);
+            if HiddenFile::written_by(header) == Some(HiddenFile::Tripwire) {
+                slot.clear();
+            }
             let held = self.memory.hold(buffer, length);
             self.stop_receiving();
             self.finish_suspended(slot, self.serve(header, part, ticket.is_some(), held));
@@ -267,11 +277,13 @@ impl Workers {
         Ok(())
     }
 
+    /// Runs before another host's change to a followed file returns.
     fn correct_owner(self: &Arc<Self>, inode: InodeId) {
         if self.adapter.has_former_owner(inode) {
             let workers = self.clone();
             self.adapter.sizes.correct_for_other_host(move || workers.adapter.correct_owner(inode));
         }
+        self.adapter.await_survey(inode.0, None);
     }
 
     fn note_release(&self, request: &Request) {
@@ -331,7 +343,9 @@ impl Workers {
         tracing::warn!(opcode, pid, "a call fails with EIO, because the process that was serving it died");
         let call = self.calls.begin(request.header);
         // This fails only if the caller is being killed, the mount is closing, or the file is gone.
-        let _ = call.as_ref().map(|call| call.interrupt.guard(|| self.adapter.fence_inherited(request)));
+        let _ =
+            call.as_ref().map(|call| call.interrupt.guard(|| self.adapter.fence_inherited(request.clone())));
+        self.adapter.sizes.deflate_for_inherited(&request, &|| !self.calls.is_closed());
         self.calls.metrics.failed(Errno::IO);
         self.device.reply(unique, Err(Errno::IO));
     }
@@ -451,7 +465,8 @@ impl Workers {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(&answer.parts())),
             Ok(None) => {}
             Err(errno) => {
-                self.refuse(header, errno);
+                let write = part.filter(Part::is_write);
+                self.refuse(header, write.map_or(errno, |write| self.adapter.error_for_write(&write, errno)));
                 call.synced.into_iter().for_each(|handle| self.adapter.client.confirm_report(handle));
             }
         }
@@ -476,7 +491,7 @@ impl Workers {
             false => Arc::into_inner(held).map(Some).ok_or(Errno::IO),
         });
         unserved.unwrap_or_else(|errno| {
-            self.refuse(write.header, errno);
+            self.refuse(write.header, self.adapter.error_for_write(&write, errno));
             None
         })
     }

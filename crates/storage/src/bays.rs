@@ -34,6 +34,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The manager refuses a server that reports more than 256 targets, open and closed together.
 const MAX_BAYS: usize = 255;
+const NOT_YET_OPEN: &str = "the drive has not answered yet";
 
 /// All of one server's drives.
 pub struct Bays {
@@ -126,7 +127,7 @@ impl From<Error> for NotOpened {
 
 impl Bay {
     fn new(directory: PathBuf, number: u16) -> Self {
-        let content = Content::Opening { problem: "the drive has not answered yet".into(), damage: None };
+        let content = Content::Opening { problem: NOT_YET_OPEN.into(), damage: None };
         Self { directory, number, content, backoff: Duration::ZERO }
     }
 
@@ -151,8 +152,9 @@ impl Bay {
             Some(Damage::AtOpening { target, newest, is_unreadable }) => (target, newest, is_unreadable),
             _ => (None, None, false),
         };
+        let is_opening = self.problem().is_some_and(|problem| problem == NOT_YET_OPEN);
         let (number, problem) = (self.number, self.problem().cloned());
-        BayInfo { number, directory, problem, damaged, newest, is_unreadable }
+        BayInfo { number, directory, problem, damaged, newest, is_unreadable, is_opening }
     }
 
     fn leave_empty(&mut self, NotOpened { problem, damage }: NotOpened) {

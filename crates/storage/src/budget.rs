@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use catena_types::{BadChecksum, Buffer, CHUNK_BYTES, Checks, ChunkId, Payload};
+use catena_types::{BadChecksum, CHUNK_BYTES, Checks, ChunkId, Filling, Payload};
 use catena_wire::{CredentialsId, Lane, Peer, runtime};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -35,7 +35,9 @@ pub const COPY_HOP: u8 = HOPS as u8 - 1;
 /// A write that is relayed to the head waits for the budget of every hop, so no other write may wait for its budget.
 pub const RELAY_HOP: u8 = COPY_HOP - 1;
 
-/// BudgetedBuffer for even the smallest write, which bounds their number too.
+/// Little enough to stay in the second-level cache.
+const RECEIVE_STEP_BYTES: usize = 256 << 10;
+/// Charged for even the smallest write, which bounds their number too.
 const MIN_CHARGE_BYTES: u32 = 128 << 10;
 const SMALL_WRITES: usize = 8;
 const SMALL_WRITES_BYTES: usize = SMALL_WRITES * MIN_CHARGE_BYTES as usize;
@@ -186,42 +188,24 @@ pub struct ReceivePermit {
     _shares: Vec<MemoryPermit>,
 }
 
-struct BudgetedBuffer<C> {
-    buffer: Buffer,
-    _permits: C,
-}
-
-impl<C> AsRef<[u8]> for BudgetedBuffer<C> {
-    fn as_ref(&self) -> &[u8] {
-        &self.buffer
-    }
-}
-
-impl<C> AsMut<[u8]> for BudgetedBuffer<C> {
-    fn as_mut(&mut self) -> &mut [u8] {
-        &mut self.buffer
-    }
-}
-
 /// Receives a payload that holds its `permits` until the last reference to it is dropped. A silent sender is soon
 /// abandoned if another write is waiting for one of the `budgets` that the permits came from.
 pub fn receive(
     lane: &mut Lane,
     (chunk, offset, length): (ChunkId, u32, u32),
     checks: &Checks,
-    (permits, budgets): (impl Send + 'static, &[&Budget]),
+    (permits, budgets): (impl Send + Sync + 'static, &[&Budget]),
     congestion: &Congestion,
-    mut before_each_read: impl FnMut(),
+    mut before_each_read: impl FnMut(&Filling),
 ) -> io::Result<Result<Payload, BadChecksum>> {
     let _bulk = catena_wire::Bulk::for_bytes(length as usize);
-    let buffer = BudgetedBuffer { buffer: Buffer::new(length as usize), _permits: permits };
-    Payload::receive(chunk, offset, buffer, checks, |into| {
-        before_each_read();
+    Payload::receive(chunk, offset, Filling::new(length as usize, permits), checks, |buffer| {
+        before_each_read(buffer);
         let began = Instant::now();
         let may_wait = || began.elapsed() < MAX_SILENCE && !budgets.iter().any(|it| it.has_waiters());
         lane.set_deadline(began + congestion.scale_timeout(SILENCE_WHILE_OTHERS_WAIT));
         loop {
-            match lane.receive_some(into) {
+            match buffer.fill(RECEIVE_STEP_BYTES, |into| lane.receive_some(into)) {
                 Err(error) if error.kind() == io::ErrorKind::TimedOut && may_wait() => {
                     lane.set_deadline(Instant::now() + WAITERS_CHECK_INTERVAL)
                 }

@@ -224,7 +224,7 @@ fn apply(server: &Server, targets: &[(u16, Arc<Target>)], grant: &Grant, asked: 
     server.overfull_volumes.lock().clone_from(&grant.overfull_volumes);
     server.bays.note_grant(grant);
     for (_, target) in targets {
-        target.apply(grant, asked + grant.lease);
+        target.apply(grant, asked);
         target.positions.note_grant(asked);
     }
     *server.lease_until.lock() = asked + grant.lease;

@@ -19,6 +19,7 @@ mod congestion;
 mod heartbeat;
 mod link_permits;
 mod metrics;
+mod promises;
 mod replica;
 mod requests;
 mod retransmissions;
@@ -33,8 +34,9 @@ use anyhow::{Context, ensure};
 pub use catena_chunks::FORMAT as DRIVE_FORMAT;
 use catena_monitor::Identity;
 use catena_types::default_cache_mib;
+use catena_types::heartbeat::MAX_NAME_BYTES;
 use catena_wire::{Credentials, Endpoint, Listener, spawn_at_default_priority};
-pub use replica::peer_data::{PeerAck, PeerData};
+pub use replica::peer_data::{PeerAck, PeerBytes, PeerData};
 pub use replica::peers::ChainService;
 
 use crate::server::Server;
@@ -46,13 +48,13 @@ const LANE_THREADS: usize = admission::THREADS + 256;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {
     /// The server's name in the cluster; keep it across restarts
-    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long, value_parser = parse_name)]
     pub name: String,
     /// The failure domain, such as a rack; no two copies share one [default: the server's name]
     // Keeps the copies of a chunk in different racks; the gain over the default was not measured. Off until
     // the operator names the racks. Set it before the first start if servers share a rack or a power supply
     // (docs/install.md). See journal/placement-and-repair.md.
-    #[arg(long)]
+    #[arg(long, value_parser = parse_name)]
     pub domain: Option<String>,
     /// The address to listen on, at which other nodes must be able to reach this one
     #[arg(long, value_name = "IP:PORT")]
@@ -147,6 +149,13 @@ impl Config {
     }
 }
 
+/// The manager would refuse any other, and the server would run without ever joining.
+fn parse_name(text: &str) -> anyhow::Result<String> {
+    ensure!(!text.is_empty(), "it is empty");
+    ensure!(text.len() <= MAX_NAME_BYTES, "it is longer than {MAX_NAME_BYTES} bytes");
+    Ok(text.into())
+}
+
 fn parse_gib(text: &str) -> anyhow::Result<f64> {
     text.parse()
         .ok()
@@ -187,5 +196,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         move || server.recover_drives()
     });
     catena_wire::raise_priority();
+    let asking = server.clone();
+    std::thread::Builder::new().name("promises".into()).spawn(move || promises::run(&asking))?;
     heartbeat::run(&server)
 }

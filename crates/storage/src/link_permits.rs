@@ -74,6 +74,12 @@ impl LinkPermits {
         *self.last_batch.lock() = Some(Instant::now());
     }
 
+    /// For a write that must not wait. It counts as a permit's holder until the result is dropped.
+    pub fn try_join(&self) -> Option<Arc<Instant>> {
+        let (mut current, began) = (self.current.try_lock()?, Arc::new(Instant::now()));
+        self.has_room(&mut current).then_some(began).inspect(|began| current.push(Arc::downgrade(began)))
+    }
+
     fn has_room(&self, current: &mut Vec<Weak<Instant>>) -> bool {
         current.retain(|began| began.upgrade().is_some_and(|began| began.elapsed() < MAX_PERMIT_TIME));
         let carries_appends = self.last_batch.lock().is_some_and(|at| at.elapsed() < BATCH_REMEMBERED_FOR);
@@ -117,7 +123,7 @@ mod tests {
         };
         permits.record_batch();
         let stalled = try_take().unwrap();
-        assert!(try_take().is_none());
+        assert!(try_take().is_none() && permits.try_join().is_none());
         let _next = permits.take(|| true).unwrap();
         assert!(stalled.began.elapsed() >= MAX_PERMIT_TIME);
         *permits.average_hold.lock() = QUICK_TRANSFER / 2;

@@ -1,9 +1,11 @@
 //! The process: its drives, and finding the replica that a message is for.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use catena_types::extension::Extensions;
 use catena_types::{ChainId, ChainVersion, Moment, TargetId};
 use catena_wire::conditions;
 use catena_wire::manager::{Manager, Request, Response};
@@ -33,10 +35,12 @@ pub struct Server {
     /// How many readers are being sent bytes now. They share one link, whichever drives they read.
     pub readers: AtomicU32,
     pub metrics: Metrics,
-    /// For metrics only. Each replica checks its own copy of the lease.
+    /// When the manager's last grant ends. Each replica checks its own lease.
     pub lease_until: Mutex<Moment>,
     /// As the latest grant lists them.
     pub overfull_volumes: Mutex<Vec<u16>>,
+    /// For each volume of whose hosts' leases this server is a referee.
+    pub extensions: Mutex<BTreeMap<u16, Extensions>>,
     pub congestion: Arc<Congestion>,
     pub peers: Arc<Peers>,
     pub bays: Arc<Bays>,
@@ -55,6 +59,7 @@ impl Server {
             metrics: Metrics::default(),
             lease_until: Mutex::default(),
             overfull_volumes: Mutex::default(),
+            extensions: Mutex::default(),
             bays,
             config,
             endpoint,

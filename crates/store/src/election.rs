@@ -17,16 +17,10 @@
 use std::time::Duration;
 
 use catena_types::Moment;
+pub use catena_types::lease_times::{
+    LEADER_RENEWAL_INTERVAL as RENEWAL_INTERVAL, LEADER_SILENCE as SILENCE, LEADER_VALIDITY as VALIDITY,
+};
 use catena_types::sabotage::Bug;
-
-/// How often a leader renews, and a standby reads the renewal record.
-pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// How long a leader may act after asking for a renewal that succeeded.
-pub const VALIDITY: Duration = Duration::from_millis(700);
-
-/// How long a standby must watch an unchanged renewal record before it acquires the next term.
-pub const SILENCE: Duration = Duration::from_millis(800);
 
 /// The most that the time between two reads adds to the observed silence. While the store is unreachable even a healthy
 /// leader cannot renew, so that time must not count against it.

@@ -41,6 +41,14 @@ const SHORT_TERM: Duration = Duration::from_secs(3);
 /// Each short term in a row doubles the time for which a bid must stand, up to this many times.
 const MAX_DOUBLINGS: u32 = 6;
 
+/// The bids that a leader's overload has caused outlast it by up to this long.
+const OVERLOAD_AFTERMATH: Duration = Duration::from_secs(4);
+
+/// How long a leader may need for a burst of requests from all of its users.
+fn time_to_absorb(users: usize) -> Duration {
+    MAX_ARRIVAL_TIME.min(ARRIVAL_TIME_PER_USER * users.saturating_sub(MIN_CROWD).min(MAX_USERS) as u32)
+}
+
 /// Whose check-in it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UserKind {
@@ -107,8 +115,7 @@ impl CheckIns {
     /// A user whose own link loses packets misses now one candidate and now another. So one user is believed only if
     /// its link to this standby is clean. Half of all servers, or of all clients, are believed in any case.
     pub fn bid(&self, leader: CandidateId, now: Moment) -> Option<u32> {
-        let crowd = self.users.len().saturating_sub(MIN_CROWD) as u32;
-        let arrival_time = MAX_ARRIVAL_TIME.min(ARRIVAL_TIME_PER_USER * crowd);
+        let arrival_time = time_to_absorb(self.users.len());
         let is_stranded = |user: &&User| {
             matches!(user.check_in.link, LinkQuality::Lossy | LinkQuality::Clean)
                 && !user.reaches(leader)
@@ -189,6 +196,7 @@ pub enum Verdict {
 pub struct BidTracker {
     term_began: Moment,
     short_terms: u32,
+    overloaded_at: Option<Moment>,
     bidders: BTreeMap<CandidateId, Bidder>,
 }
 
@@ -205,6 +213,11 @@ impl BidTracker {
         self.bidders.clear();
     }
 
+    /// Records that the leader is behind with its work, so that users may take it for unreachable.
+    pub fn note_overload(&mut self, now: Moment) {
+        self.overloaded_at = Some(now);
+    }
+
     /// Takes all the bids of this term, as the store has just given them.
     pub fn judge(&mut self, bids: &[Bid], check_ins: &CheckIns, now: Moment) -> Verdict {
         let mut leading = None;
@@ -219,7 +232,14 @@ impl BidTracker {
             let rank = |since| (is_repeated, bid.stranded_users, since, bid.standby);
             leading = leading.max(bidder.ahead_since.map(rank));
         }
-        let Some((is_repeated, _, ahead_since, standby)) = leading else { return Verdict::Stay };
+        let Some((is_repeated, stranded, ahead_since, standby)) = leading else { return Verdict::Stay };
+
+        // The crowd would follow a handover, and overload the successor too. But an overload that lasts may be the fault of
+        // this machine.
+        let is_overloaded = self.overloaded_at.is_some_and(|at| now - at < OVERLOAD_AFTERMATH);
+        if is_overloaded && now - ahead_since < time_to_absorb(check_ins.users.len().max(stranded as usize)) {
+            return Verdict::Outbid;
+        }
 
         // Within one interval the users that the standby would leave behind have said so too.
         let is_short = ahead_since - self.term_began < SHORT_TERM;
@@ -340,5 +360,22 @@ mod tests {
             holds_out_ms(&mut bid_tracker, 6, 0, began_ms + outbid_after_ms).unwrap()
         });
         assert_eq!(waits.collect::<Vec<_>>(), [500, 1000, 2000, 4000, 500, 500]);
+    }
+
+    #[test]
+    fn a_leader_that_a_crowd_overloads_hands_over_only_if_that_lasts() {
+        let holds_out_seconds = |stranded_users, overloaded_for| {
+            let mut bid_tracker = BidTracker::default();
+            (0..60).find(|&second| {
+                if second < overloaded_for {
+                    bid_tracker.note_overload(at(second * 1000));
+                }
+                let bid = Bid { standby: STANDBY, stranded_users, revision: second + 1 };
+                bid_tracker.judge(&[bid], &CheckIns::new(LEADER), at(second * 1000))
+                    == Verdict::HandOver(STANDBY)
+            })
+        };
+        let cases = [(3000, 0), (10, 60), (3000, 2), (3000, 60)];
+        assert_eq!(cases.map(|(users, seconds)| holds_out_seconds(users, seconds)), [1, 1, 5, 15].map(Some));
     }
 }

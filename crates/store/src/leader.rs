@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use catena_types::{Feature, FormatLevel, Moment};
-use tokio::runtime::Handle;
+use catena_wire::task;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Mutex, watch};
 
 use crate::election::{LeaderLease, MAX_STUCK, RENEWAL_INTERVAL, SILENCE};
-use crate::{Backend, Batch, embedded, etcd};
+use crate::{Backend, Batch, embedded, etcd, simulated};
 
 /// The term is over, for good. Forget all that was loaded under it, and campaign again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,7 +48,7 @@ impl Progress {
     }
 }
 
-pub(crate) type Committer = Backend<etcd::Committer, embedded::Committer>;
+pub(crate) type Committer = Backend<etcd::Committer, embedded::Committer, simulated::Committer>;
 
 /// This process's leadership for one term. It is renewed by a thread of its own until the last clone is dropped.
 ///
@@ -137,7 +137,7 @@ impl Leader {
     pub async fn renew_while_working(&self, step: impl Fn()) -> Infallible {
         loop {
             self.record_progress();
-            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            task::sleep(RENEWAL_INTERVAL).await;
             step();
         }
     }
@@ -187,10 +187,11 @@ impl Leader {
         let mut committer = self.committer.clone().lock_owned().await;
         let batch = self.admit(batch)?;
         let state_sender = self.state_sender.clone();
-        let commit = tokio::spawn(async move {
+        let commit = task::spawn_beside(async move {
             let outcome = match &mut *committer {
                 Backend::Etcd(committer) => committer.commit(&batch).await,
                 Backend::Embedded(committer) => committer.commit(batch).await,
+                Backend::Simulated(committer) => committer.commit(batch).await,
             };
             if outcome.is_err() {
                 state_sender.send_replace(LeaderState::Deposed);
@@ -202,12 +203,13 @@ impl Leader {
 
     /// As [`Self::commit`], for a plain thread. It does the work itself, which saves three switches between threads for
     /// each commit.
-    pub fn commit_blocking(&self, batch: Batch, runtime: &Handle) -> Result<(), Deposed> {
-        let mut committer = self.committer.blocking_lock();
+    pub fn commit_blocking(&self, batch: Batch) -> Result<(), Deposed> {
+        let mut committer = task::block_on(self.committer.lock());
         let batch = self.admit(batch)?;
         let outcome = match &mut *committer {
-            Backend::Etcd(committer) => runtime.block_on(committer.commit(&batch)),
+            Backend::Etcd(committer) => task::block_on(committer.commit(&batch)),
             Backend::Embedded(committer) => committer.commit_blocking(batch),
+            Backend::Simulated(committer) => task::block_on(committer.commit(batch)),
         };
         outcome.inspect_err(|_| _ = self.state_sender.send_replace(LeaderState::Deposed))
     }
@@ -227,6 +229,7 @@ impl Leader {
         match &mut *self.committer.lock().await {
             Backend::Etcd(committer) => committer.resign().await,
             Backend::Embedded(committer) => committer.resign(),
+            Backend::Simulated(committer) => committer.resign().await,
         }
     }
 }

@@ -33,6 +33,7 @@ pub mod handover;
 mod journal;
 mod leader;
 mod location;
+pub mod simulated;
 #[cfg(test)]
 mod tests;
 
@@ -61,12 +62,13 @@ pub type Entry = (Vec<u8>, Vec<u8>);
 
 /// A handle on an etcd cluster or an embedded database. Clones share it.
 #[derive(Clone)]
-pub struct Store(Backend<Arc<etcd::Cluster>, Arc<embedded::Directory>>);
+pub struct Store(Backend<Arc<etcd::Cluster>, Arc<embedded::Directory>, Infallible>);
 
 #[derive(Clone)]
-enum Backend<Etcd, Embedded> {
+enum Backend<Etcd, Embedded, Simulated> {
     Etcd(Etcd),
     Embedded(Embedded),
+    Simulated(Simulated),
 }
 
 impl Store {
@@ -86,6 +88,7 @@ impl Store {
         Role(match &self.0 {
             Backend::Etcd(cluster) => Backend::Etcd(Arc::new(etcd::Role::new(cluster, name))),
             Backend::Embedded(directory) => Backend::Embedded(directory.role(name)),
+            Backend::Simulated(never) => match *never {},
         })
     }
 }
@@ -93,16 +96,21 @@ impl Store {
 /// One service that elects a leader, such as the manager or a volume's meta, and the keys that belong to it. Reads see
 /// every batch committed before they began.
 #[derive(Clone)]
-pub struct Role(Backend<Arc<etcd::Role>, embedded::Role>);
+pub struct Role(Backend<Arc<etcd::Role>, embedded::Role, simulated::Role>);
 
 impl Role {
+    /// A role in a simulator's store.
+    pub fn simulated(role: &'static dyn simulated::SimulatedRole) -> Self {
+        Self(Backend::Simulated(role))
+    }
+
     /// Call this before the first campaign. After all of etcd has restarted, it waits until every member has returned,
     /// and fails if one has writes that the others have lost. Once it has succeeded, it returns at once. It also starts
     /// to watch etcd's alarms.
     pub async fn check_members(&self) -> anyhow::Result<()> {
         match &self.0 {
             Backend::Etcd(role) => role.check_members().await,
-            Backend::Embedded(_) => Ok(()),
+            Backend::Embedded(_) | Backend::Simulated(_) => Ok(()),
         }
     }
 
@@ -124,7 +132,7 @@ impl Role {
     pub async fn check_for_loss<E>(&self, check: impl Future<Output = Result<(), E>>) -> Result<(), E> {
         match &self.0 {
             Backend::Etcd(role) => role.check_for_loss(check).await,
-            Backend::Embedded(_) => check.await,
+            Backend::Embedded(_) | Backend::Simulated(_) => check.await,
         }
     }
 
@@ -139,6 +147,7 @@ impl Role {
         match &self.0 {
             Backend::Etcd(role) => role.campaign(address, min_term, check).await,
             Backend::Embedded(role) => Ok(role.campaign(min_term).await),
+            Backend::Simulated(role) => Ok(simulated::campaign(*role, min_term).await),
         }
     }
 
@@ -172,7 +181,7 @@ impl Role {
         match &self.0 {
             Backend::Etcd(role) => role.check_ins.lock().hear(peer.address, kind, check_in, Moment::now()),
             // There is no standby to hand over to.
-            Backend::Embedded(_) => {
+            Backend::Embedded(_) | Backend::Simulated(_) => {
                 CheckInAck { candidate: CandidateId(0), interval: handover::MAX_INTERVAL }
             }
         }
@@ -182,7 +191,7 @@ impl Role {
     pub fn leader_address(&self) -> Option<String> {
         match &self.0 {
             Backend::Etcd(role) => role.leader_address(),
-            Backend::Embedded(_) => None,
+            Backend::Embedded(_) | Backend::Simulated(_) => None,
         }
     }
 
@@ -224,6 +233,7 @@ impl Role {
             match &mut scan.0 {
                 Backend::Etcd(scan) => scan.limit_page(1),
                 Backend::Embedded(scan) => scan.limit_page(1),
+                Backend::Simulated(_) => {}
             }
             if let Ok(page) = scan.next_stored_page().await {
                 return page.into_iter().next().map(|(key, _)| key);
@@ -236,7 +246,7 @@ impl Role {
     pub async fn store_bytes(&self) -> Option<u64> {
         match &self.0 {
             Backend::Etcd(role) => role.store_bytes().await,
-            Backend::Embedded(_) => None,
+            Backend::Embedded(_) | Backend::Simulated(_) => None,
         }
     }
 
@@ -244,12 +254,15 @@ impl Role {
         Scan(match &self.0 {
             Backend::Etcd(role) => Backend::Etcd(etcd::Scan::new(role.clone(), &start, end.as_deref())),
             Backend::Embedded(role) => Backend::Embedded(role.scan(start, end)),
+            &Backend::Simulated(role) => {
+                Backend::Simulated(simulated::Scan { role, range: Some((start, end)) })
+            }
         })
     }
 }
 
 /// A read in progress.
-pub struct Scan(Backend<etcd::Scan, embedded::Scan>);
+pub struct Scan(Backend<etcd::Scan, embedded::Scan, simulated::Scan>);
 
 impl Scan {
     /// The next keys, or `None` after the last. A page is never empty.
@@ -274,6 +287,7 @@ impl Scan {
         match &mut self.0 {
             Backend::Etcd(scan) => scan.next_page().await,
             Backend::Embedded(scan) => scan.next_page().await,
+            Backend::Simulated(scan) => Ok(scan.next_page().await),
         }
     }
 

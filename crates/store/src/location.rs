@@ -13,7 +13,7 @@ use crate::etcd;
 /// - `http://HOST:PORT,http://HOST:PORT,...`: the members of an etcd cluster.
 /// - `https://HOST:PORT,...?tls=DIR`: the same over TLS. DIR holds `ca.pem`, `cert.pem` and `key.pem`, which are read
 ///   again for each connection. If etcd checks permissions, the certificate's common name is the user.
-/// - Anything without `://`: the directory of an embedded store.
+/// - A path: the directory of an embedded store. It must begin with `/` or `./` if it could pass for an address.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
     Etcd { endpoints: Vec<String>, tls: Option<PathBuf> },
@@ -37,16 +37,31 @@ impl Location {
     }
 }
 
+const ETCD_FORMS: &str = "https://HOST:PORT,...?tls=DIR (or http://HOST:PORT,... without TLS)";
+
+/// False for whatever could be a mistyped URL, a host's name, or something that a shell was meant to expand.
+fn is_plainly_a_directory(text: &str) -> bool {
+    if text == "." || ["/", "./", "../"].iter().any(|start| text.starts_with(start)) {
+        return !(text.starts_with("//") && text.contains(':'));
+    }
+    let first = text.split('/').next().unwrap_or_default().to_lowercase();
+    let is_host = matches!(first.as_str(), "localhost" | "http" | "https")
+        || first.matches('.').count() > 1
+        || first.starts_with("etcd") && !text.contains('/');
+    let is_plain = |letter: char| letter.is_alphanumeric() || "-_./".contains(letter);
+    text == ".." || !text.is_empty() && !is_host && text.chars().all(is_plain)
+}
+
 impl FromStr for Location {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
         if !text.contains("://") {
-            ensure!(!text.is_empty(), "name a directory, or etcd's members as http://HOST:PORT,...");
             // Taken for a directory, a mistyped endpoint would give each standby a store of its own to lead.
-            if !text.contains('/') && text.contains(':') {
-                bail!("write http://{text} for etcd, or ./{text} for a directory");
-            }
+            ensure!(
+                is_plainly_a_directory(text),
+                "write {ETCD_FORMS} for etcd, or a directory's path from / or ./"
+            );
             return Ok(Self::Embedded(text.into()));
         }
         let (list, tls) =
@@ -54,7 +69,7 @@ impl FromStr for Location {
         let scheme = if tls.is_some() { "https://" } else { "http://" };
         let endpoints: Vec<String> = list.split(',').map(|endpoint| endpoint.trim().to_owned()).collect();
         if let Some(odd) = endpoints.iter().find(|endpoint| !endpoint.starts_with(scheme)) {
-            bail!("cannot use '{odd}': write http://HOST:PORT,... or https://HOST:PORT,...?tls=DIR");
+            bail!("cannot use '{odd}': write {ETCD_FORMS}");
         }
         Ok(Self::Etcd { endpoints, tls })
     }
@@ -78,7 +93,14 @@ mod tests {
 
     #[test]
     fn each_form_prints_as_it_was_written() {
-        for text in ["/var/lib/catena", "store", "http://a:1,http://b:2", "https://a:1?tls=/etc/etcd"] {
+        for text in [
+            "/var/lib/catena",
+            "store",
+            "data/meta.db",
+            "./https:/a:1",
+            "http://a:1,http://b:2",
+            "https://a:1?tls=/etc/etcd",
+        ] {
             let location: Location = text.parse().unwrap();
             assert_eq!(matches!(location, Location::Etcd { .. }), text.starts_with("http"));
             assert_eq!(location.to_string(), text);
@@ -89,6 +111,21 @@ mod tests {
     fn a_mistyped_endpoint_is_not_taken_for_a_directory() {
         for text in ["", "10.0.0.1:2379", "http://a:1,b:2", "https://a:1", "http://a:1?tls=x", "etcd://a:1"] {
             assert!(text.parse::<Location>().is_err(), "{text}");
+        }
+        let without_scheme =
+            ["https:/a:1", "https//a", "//a:1", "a:1?tls=/etc/etcd", "a:1/", "a,b,c", "10.0.0.1"];
+        for text in without_scheme.into_iter().chain([
+            "etcd.example.com",
+            "etcd-0",
+            "localhost",
+            "~/store",
+            "$STORE",
+            " /x",
+        ]) {
+            assert!(
+                text.parse::<Location>().is_err_and(|error| error.to_string().contains("https://")),
+                "{text}"
+            );
         }
     }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
-use crate::PageSize;
+use crate::{Lendable, PageSize};
 
 /// Enough for any drive's sectors. The kernel's pages can be larger, so small buffers can share one.
 const ALIGNMENT_BYTES: usize = 4096;
@@ -262,6 +262,16 @@ impl DerefMut for Buffer {
 impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
         self
+    }
+}
+
+impl Lendable for Buffer {
+    fn has_own_pages(&self) -> bool {
+        self.is_counted && self.memory.as_ref().is_some_and(|it| it.layout.size() >= MIN_MAPPED_BYTES)
+    }
+
+    fn forfeit(self) {
+        self.unmap();
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BLOCK_BYTES, CHUNK_BYTES, Chain, ChainVersion, CheckKind, ChunkId, Epoch, RequestId};
+use crate::{BLOCK_BYTES, CHUNK_BYTES, Chain, ChainVersion, ChunkId, Epoch, RequestId};
 
 /// Orders the writes of a chain. The chain version is part of it, so a new head cannot reuse a number.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -81,20 +81,6 @@ impl ChunkState {
     /// For a fence chunk: whether its chain took this version on one copy.
     pub fn is_fence_on_one_copy(&self) -> bool {
         !self.overwrites.is_empty()
-    }
-
-    /// Whether a block of version `other` that matches this version's check may stand in for this version's. An equal CRC
-    /// is too little: a record that ends with its own CRC adds nothing to the CRC of its block, whatever it holds.
-    pub fn may_take_block_of(&self, other: Version, block: &Range<u32>, kind: CheckKind) -> bool {
-        kind == CheckKind::Xxh3 || self.is_unchanged_since(other, block)
-    }
-
-    /// Whether no write since `other` has changed `range`. That proves nothing if the chain has dropped `other`.
-    pub fn is_unchanged_since(&self, other: Version, range: &Range<u32>) -> bool {
-        let spares = |it: &Overwrite| it.range.end <= range.start || range.end <= it.range.start;
-        let first = self.overwrites.iter().rposition(|overwrite| overwrite.base <= other);
-        other == self.version
-            || other < self.version && first.is_some_and(|first| self.overwrites[first..].iter().all(spares))
     }
 }
 

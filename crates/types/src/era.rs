@@ -43,6 +43,10 @@ impl Era {
         Self((number >> Self::NUMBER_SHIFT).min(Self::LAST.into()) as u8)
     }
 
+    pub fn number(self) -> u8 {
+        self.0
+    }
+
     pub fn next(self) -> Result<Self, &'static str> {
         if self.0 < Self::LAST {
             Ok(Self(self.0 + 1))

@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::lease_times::HEARTBEAT_INTERVAL;
 use crate::{
     CHUNK_BYTES, Chain, ChainId, ChainVersion, FormatLevel, InodeId, Member, Release, StagedVersions,
     TargetId, Version,
 };
 
-/// How often a storage server reports to the manager.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest name of a server, a failure domain or a release.
+pub const MAX_NAME_BYTES: usize = 255;
 /// Heartbeats that take longer than this are queueing, or being lost and sent again.
 pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(30);
 /// How much data one [`Probe`] moves.
@@ -117,6 +118,9 @@ pub struct BayInfo {
     /// Not even a part of the damaged target can be opened.
     #[serde(default)]
     pub is_unreadable: bool,
+    /// The first attempt to open the drive is still under way. For a full drive that takes minutes.
+    #[serde(default)]
+    pub is_opening: bool,
 }
 
 /// What a drive whose index is damaged can still tell of one chain.
@@ -179,9 +183,7 @@ pub struct TargetReport {
     #[serde(default)]
     pub staged_versions: Vec<(ChainId, StagedVersions)>,
     /// Whether it has had a grant since it was opened, so that a manager has admitted it and renewed its memberships.
-    /// The previous release does not say.
     pub was_granted: Option<bool>,
-    /// The previous release does not say.
     pub file_system: Option<FileSystem>,
     /// Sent until the first grant, and for a table rebuild.
     pub age: Option<crate::DriveAge>,
@@ -198,6 +200,11 @@ pub struct TargetReport {
     pub is_draining: Option<bool>,
     /// Sent with the inventory: the versions that are staged, and not yet committed. The previous release does not say.
     pub uncommitted: Option<Vec<(ChainId, Version)>>,
+    /// Sent with `age`: the [settled](crate::Settling) age that the drive had saved when it was opened.
+    pub settled_age: Option<crate::DriveAge>,
+    /// It was opened with a block that has a CRC and no hash. See [`crate::Feature::ComparedCopies`].
+    #[serde(default)]
+    pub had_bare_crcs: bool,
 }
 
 /// The file system that holds a drive. A lab's drives share one.
@@ -240,6 +247,22 @@ pub struct TermPosition {
     pub lineage: Lineage,
 }
 
+/// A group of changes that a meta leader has begun to commit. Drives store this type.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextGroup {
+    /// What was durable before it.
+    pub after: TermPosition,
+    /// The leader's term, which is above that of every earlier leader.
+    pub term: u64,
+    /// Only meta decodes it.
+    pub batch: bytes::Bytes,
+}
+
+impl NextGroup {
+    /// The longest batch.
+    pub const MAX_BYTES: usize = 31 << 10;
+}
+
 /// The latest known lineage of each volume, in the order of their numbers. Drives store this type.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VolumeLineages(pub Vec<(u32, Lineage)>);
@@ -249,6 +272,11 @@ impl VolumeLineages {
     pub fn era(&self, volume: u32) -> crate::Era {
         let position = self.0.binary_search_by_key(&volume, |&(volume, _)| volume);
         crate::Era::of_revision(position.map_or(0, |position| self.0[position].1.revision))
+    }
+
+    /// A number that rises whenever a volume is restored from a backup.
+    pub fn restores(&self) -> u32 {
+        self.0.iter().map(|(_, lineage)| u32::from(crate::Era::of_revision(lineage.revision).number())).sum()
     }
 
     /// Keeps the later of the two lineages of each volume. Returns whether anything has changed.

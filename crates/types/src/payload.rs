@@ -5,10 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::check::block_hash;
-use crate::{BLOCK_BYTES, Check, CheckKind, Checks, ChunkId, checksum};
-
-/// Little enough to stay in the second-level cache.
-const RECEIVE_STEP_BYTES: usize = 256 << 10;
+use crate::{BLOCK_BYTES, Check, CheckKind, Checks, ChunkId, Filling, checksum};
 
 /// Splits `length` bytes that start `offset` into a chunk at the block boundaries. The ranges count from the first of
 /// those bytes.
@@ -51,25 +48,23 @@ impl Payload {
         Self { bytes, ..payload }.if_it_has(chunk, checks)
     }
 
-    /// As [`Self::verify`], for bytes that `source` has yet to put in `buffer`. It is called like `read`, and
-    /// each block is hashed while it is still in the processor's cache.
+    /// As [`Self::verify`], for bytes that `fill` has yet to put in `buffer`. If each call adds little, each block is hashed
+    /// while it is still in the processor's cache.
     pub fn receive<E>(
         chunk: ChunkId,
         offset: u32,
-        mut buffer: impl AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
+        mut buffer: Filling,
         checks: &Checks,
-        mut source: impl FnMut(&mut [u8]) -> Result<usize, E>,
+        mut fill: impl FnMut(&mut Filling) -> Result<(), E>,
     ) -> Result<Result<Self, BadChecksum>, E> {
-        let bytes = buffer.as_mut();
-        let (mut received, mut payload) = (0, Self { offset, ..Self::default() });
-        for piece in block_pieces(offset, bytes.len()) {
-            while received < piece.end {
-                let end = bytes.len().min(received + RECEIVE_STEP_BYTES);
-                received += source(&mut bytes[received..end])?;
+        let mut payload = Self { offset, ..Self::default() };
+        for piece in block_pieces(offset, buffer.final_length()) {
+            while buffer.filled().len() < piece.end {
+                fill(&mut buffer)?;
             }
-            payload.add_piece(&bytes[piece], checks.kind());
+            payload.add_piece(&buffer.filled()[piece], checks.kind());
         }
-        Ok(Self { bytes: Bytes::from_owner(buffer), ..payload }.if_it_has(chunk, checks))
+        Ok(Self { bytes: buffer.share(), ..payload }.if_it_has(chunk, checks))
     }
 
     fn add_piece(&mut self, piece: &[u8], kind: CheckKind) {
@@ -150,10 +145,16 @@ mod tests {
         let mut bytes: Vec<u8> = (0..700_000u32).map(|index| (index % 251) as u8).collect();
         let payload = Payload::checksummed(5, bytes.clone().into());
         let receive = |mut rest: &[u8]| {
-            let source =
-                |into: &mut [u8]| std::io::Read::read(&mut std::io::Read::take(&mut rest, 50_001), into);
-            Payload::receive(CHUNK, 5, vec![0; 700_000], &payload.checks(CheckKind::Xxh3, CHUNK), source)
-                .unwrap()
+            let fill =
+                |buffer: &mut Filling| buffer.fill(50_001, |into| std::io::Read::read(&mut rest, into));
+            Payload::receive(
+                CHUNK,
+                5,
+                Filling::new(700_000, ()),
+                &payload.checks(CheckKind::Xxh3, CHUNK),
+                fill,
+            )
+            .unwrap()
         };
         assert_eq!(receive(&bytes).as_ref(), Ok(&payload));
         bytes[699_999] ^= 1;

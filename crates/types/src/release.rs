@@ -19,6 +19,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Gate;
+
 /// The stored formats and features that a cluster may use. Each level includes those below it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FormatLevel(pub u16);
@@ -76,6 +78,26 @@ pub enum Feature {
     LockedMappings,
     /// A chunk may leave a full chain within its epoch, since meta keeps the original if a backup may name it.
     MovedChunks,
+    /// Meta stores each session's address, so that a new leader can still name a silent host to the operator.
+    SessionAddresses,
+    /// Meta stores which files are incomplete in each snapshot, so that a new leader can still name them.
+    SnapshotOmissions,
+    /// Finalising has compared the copies by their hashes if any block had only a CRC, so drives need not look for one.
+    ComparedCopies,
+    /// A chain's members serve on each other's promises while no manager answers, and hosts extend their leases through
+    /// storage servers while no meta server does. An earlier manager or meta server would take silent nodes to have stopped.
+    LeasesThroughOutages,
+    /// Drives and the manager record which writes no cache can still lose. An earlier manager cannot read that record.
+    SettledFiles,
+    /// A write's bytes may reach the next member before its message. An earlier server would close the lane.
+    CutThrough,
+    /// A short append writes one unit of its block, and the log leaves out that unit's padding. An earlier release could not
+    /// replay it.
+    ShortAppends,
+    /// Meta sends a drive many deletions, fences or listings in one request. An earlier server would close the lane.
+    RequestsForManyChains,
+    /// Witnesses store the group of changes that meta is committing. An earlier release would not look for it there.
+    NextGroups,
 }
 
 impl Feature {
@@ -94,7 +116,24 @@ impl Feature {
             Self::StoreChecksums | Self::RestoreRecords | Self::ForgottenVolumes => FormatLevel(6),
             Self::LostListsRequired | Self::DatedFormerHolders | Self::StoredClaims => FormatLevel(6),
             Self::LockedMappings | Self::MovedChunks => FormatLevel(6),
+            Self::SessionAddresses | Self::SnapshotOmissions => FormatLevel(7),
+            Self::ComparedCopies => FormatLevel(7),
+            Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(7),
+            Self::ShortAppends | Self::RequestsForManyChains | Self::NextGroups => FormatLevel(7),
         }
+    }
+
+    /// What keeps the feature off even at its level.
+    const fn gate(self) -> Option<Gate> {
+        Some(match self {
+            Self::LeasesThroughOutages => Gate::LeasesThroughOutages,
+            Self::SettledFiles => Gate::SettledFiles,
+            Self::CutThrough => Gate::CutThrough,
+            Self::ShortAppends => Gate::ShortAppends,
+            Self::RequestsForManyChains => Gate::RequestsForManyChains,
+            Self::NextGroups => Gate::NextGroups,
+            _ => return None,
+        })
     }
 }
 
@@ -102,11 +141,11 @@ impl FormatLevel {
     /// The level of a store or a drive that has recorded none.
     pub const FIRST: Self = Self(1);
     /// The highest level that this release knows. A new cluster starts at it.
-    pub const NEWEST: Self = Self(6);
+    pub const NEWEST: Self = Self(7);
 
     /// Whether a cluster at this level may use `feature`.
     pub fn allows(self, feature: Feature) -> bool {
-        self >= feature.level()
+        self >= feature.level() && feature.gate().is_none_or(Gate::is_open)
     }
 
     /// Fails if this release cannot work at this level.

@@ -14,7 +14,7 @@ macro_rules! bugs {
 
         impl Bug {
     /// Those that a test of the planner or of a volume plants for itself.
-    pub const FOR_MODEL_TESTS: &[Self] = &[Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
+    pub const FOR_MODEL_TESTS: &[Self] = &[Self::SilentChainTakenForStopped, Self::LastPromisesNotAwaited, Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
 
             pub const ALL: &[Self] = &[$(Self::$name,)*];
         }
@@ -58,6 +58,36 @@ bugs! {
     EvictionWithinLease,
     /// A new manager does not wait out the leases that its predecessor granted.
     InheritedLeasesIgnored,
+    /// A member serves on the promise of any one peer.
+    OnePromiseSuffices,
+    /// A replica applies a version without a member that has its promise.
+    PromisedMemberLeftOut,
+    /// A replica that has given a promise lets a drive join that has given none.
+    JoinDespitePromise,
+    /// A replica gives promises at a version that it has left.
+    PromiseAtEarlierVersion,
+    /// A replica takes every clock to run at its own rate, when it keeps a promise.
+    PromiseIgnoresDrift,
+    /// A restarted replica becomes the head while its earlier promises last.
+    RestartEndsPromises,
+    /// A restarted replica takes a version from a peer before the manager has sent one.
+    FirstVersionFromPeer,
+    /// A replica that defers a version uses that version's lease for the one before.
+    GrantCoversEarlierVersion,
+    /// A replica gives promises although the manager renews its lease, and so delays an eviction.
+    PromiseDespiteGrants,
+    /// A referee extends a host's leases although meta has revoked its token.
+    RevokedTokenExtended,
+    /// A referee tells meta that a token's extensions have ended as soon as it is revoked.
+    LastExtensionNotAwaited,
+    /// A member that has just joined tells meta so, although it knows nothing of the latest extensions.
+    NewRefereeBelieved,
+    /// A host whose lease has ended takes an extension from members that may never have heard of its expiry.
+    NewRefereesAfterGap,
+    /// The operator may replace or abandon a chain whose members are only silent.
+    SilentChainTakenForStopped,
+    /// That order is carried out as soon as one member has stopped.
+    LastPromisesNotAwaited,
     /// A manager times its leases from the present, however late its renewals are.
     LeaseOutrunsRenewals,
     /// A leader keeps its term although its users reach only a standby.
@@ -186,6 +216,8 @@ bugs! {
     OverwriteTakenForAppend,
     /// The bytes that a dense file's chunk has lost are taken for zeros.
     ShortChunkPadded,
+    /// A drive vouches for writes that may still be in its cache.
+    SettledAtOnce,
     /// A chunk that has grown again after a cut still counts as only cut.
     RegrowthUnrecorded,
     /// Meta releases a change without its witnesses once it has waited for a while.
@@ -249,6 +281,37 @@ impl Bug {
     /// Those that `catena-sim` must catch in its seeds in which a fault outlasts the outage.
     pub const FOR_AFTERMATHS: &[Self] =
         &[Self::FullReplicaAwaited, Self::HungHolderAwaited, Self::FormerHolderAbandoned];
+
+    /// Those that `catena-sim` must catch in its seeds in which servers lose the managers.
+    pub const FOR_PROMISES: &[Self] = &[
+        Self::OnePromiseSuffices,
+        Self::PromisedMemberLeftOut,
+        Self::PromiseAtEarlierVersion,
+        Self::PromiseDespiteGrants,
+    ];
+
+    /// Those that the exhaustive search of leases in `catena-sim` must catch.
+    pub const FOR_LEASE_SEARCH: &[Self] = &[
+        Self::OnePromiseSuffices,
+        Self::PromisedMemberLeftOut,
+        Self::JoinDespitePromise,
+        Self::PromiseAtEarlierVersion,
+        Self::PromiseIgnoresDrift,
+        Self::RestartEndsPromises,
+        Self::FirstVersionFromPeer,
+        Self::GrantCoversEarlierVersion,
+    ];
+
+    /// Those that its exhaustive search of extensions must catch.
+    pub const FOR_EXTENSION_SEARCH: &[Self] = &[
+        Self::RevokedTokenExtended,
+        Self::LastExtensionNotAwaited,
+        Self::NewRefereeBelieved,
+        Self::NewRefereesAfterGap,
+    ];
+
+    /// Those that `catena-sim` must catch in its seeds with settled files.
+    pub const FOR_SETTLING: &[Self] = &[Self::SettledAtOnce];
 
     /// Those that `catena-sim` must catch in its seeds with a corrupt block.
     pub const FOR_CORRUPTION: &[Self] = &[Self::LastGoodBlockDiscarded];
@@ -322,6 +385,17 @@ impl Bug {
     pub const fn is_on(self) -> bool {
         false
     }
+}
+
+/// Whether the state machines check their invariants after each step. A planted bug must be caught by its effects, and a
+/// fuzzer's input may describe any state.
+#[inline]
+pub fn checks_invariants() -> bool {
+    #[cfg(all(feature = "sabotage", debug_assertions))]
+    if PLANTED.get().is_some() {
+        return false;
+    }
+    cfg!(all(debug_assertions, not(fuzzing)))
 }
 
 #[cfg(not(debug_assertions))]

@@ -15,6 +15,9 @@ impl Moment {
 
     /// Reads the clock that keeps running while the machine is suspended, as leases require.
     pub fn now() -> Self {
+        if let Some(scheduler) = catena_os::simulation::scheduler() {
+            return Self(scheduler.now());
+        }
         let time = clock_gettime(ClockId::Boottime);
         Self(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
     }

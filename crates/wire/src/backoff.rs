@@ -20,7 +20,7 @@ impl Backoff {
     pub fn next_pause(&mut self) -> Duration {
         let limit = self.next;
         self.next = self.longest.min(2 * limit);
-        limit.mul_f64(rand::random_range(0.5..=1.0))
+        limit.mul_f64(catena_os::random_range(0.5..=1.0))
     }
 }
 

@@ -8,11 +8,11 @@
 //! - A member keeps its number for as long as its table lives. So a receiver is sent each member once.
 //! - Numbers mean nothing to another table. The receiver translates them, and starts over when the sender changes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use catena_types::{Chain, ChainId, ChainVersion, JoinStage, Joiner, Member};
+use catena_types::{Chain, ChainId, ChainVersion, JoinStage, Joiner, Member, TargetId};
 use serde::{Deserialize, Serialize};
 
 use crate::manager::PackedChain;
@@ -42,6 +42,23 @@ impl NumberedChains {
     pub fn bytes(&self) -> usize {
         self.members.len() + self.rows.len()
     }
+
+    /// What their receiver knows afterwards. For one that keeps no table, such as a load generator.
+    pub fn known_members(&self) -> Option<KnownMembers> {
+        let (count, _) = postcard::take_from_bytes::<u32>(&self.members).ok()?;
+        Some(KnownMembers { count: self.after.count.checked_add(count)?, ..self.after })
+    }
+}
+
+/// A set of targets, as the gaps between their members' numbers: about one byte each, where an identifier takes nine.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NumberedTargets(Bytes);
+
+impl NumberedTargets {
+    /// The encoded length.
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
 }
 
 /// An ordinary chain's version, `min_copies`, members, joiner, and whether the joiner is live.
@@ -69,6 +86,11 @@ impl Row {
     /// Whether the operator has declared the chain lost.
     pub fn is_abandoned(&self) -> bool {
         matches!(&self.0, Form::Whole(chain) if chain.abandoned)
+    }
+
+    /// See [`Chain::withholds_reads`].
+    pub fn withholds_reads(&self) -> bool {
+        matches!(&self.0, Form::Whole(chain) if chain.withholds_reads)
     }
 
     /// How many members the chain has.
@@ -180,12 +202,36 @@ impl ChainTable {
                 Form::Whole(chain) => others.push(PackedChain::new(chain)),
             }
         }
-        let is_of_this_table =
-            known.numbering == self.numbering && known.count as usize <= self.members.len();
-        let after =
-            KnownMembers { numbering: self.numbering, count: if is_of_this_table { known.count } else { 0 } };
+        let count = (self.members.len() - self.members_lacked(known)) as u32;
+        let after = KnownMembers { numbering: self.numbering, count };
         let members = pack(&self.members[after.count as usize..]);
         (NumberedChains { after, members, rows: pack(&ordinary) }, others)
+    }
+
+    /// How many members [`Self::encode`] would send to this receiver.
+    pub fn members_lacked(&self, known: KnownMembers) -> usize {
+        let lacked = self.members.len().checked_sub(known.count as usize);
+        lacked.filter(|_| known.numbering == self.numbering).unwrap_or(self.members.len())
+    }
+
+    /// Encodes those of `targets` that have a number, and leaves the others there.
+    pub fn encode_targets(&self, targets: &mut Vec<TargetId>) -> NumberedTargets {
+        let (mut left, mut previous) = (HashSet::<_>::from_iter(targets.iter().copied()), NOBODY);
+        let listed = self.members.iter().zip(1..).filter(|(member, _)| left.remove(&member.target));
+        let gaps =
+            Vec::from_iter(listed.map(|(_, number)| number - std::mem::replace(&mut previous, number)));
+        targets.retain(|target| left.contains(target));
+        NumberedTargets(pack(&gaps))
+    }
+
+    /// Translates the targets that came with the chains last decoded. `None` if they are malformed.
+    pub fn decode_targets(&self, sent: &NumberedTargets) -> Option<Vec<TargetId>> {
+        let mut theirs = NOBODY;
+        let target = |gap| {
+            theirs = theirs.checked_add(gap)?;
+            Some(self.members[self.translation.get(theirs as usize)?.checked_sub(1)? as usize].target)
+        };
+        postcard::from_bytes::<Vec<u32>>(&sent.0).ok()?.into_iter().map(target).collect()
     }
 
     /// What to tell the sender, so that it leaves out the members that it has sent before.
@@ -222,8 +268,6 @@ fn pack(items: &[impl Serialize]) -> Bytes {
 
 #[cfg(test)]
 mod tests {
-    use catena_types::TargetId;
-
     use super::*;
 
     fn member(drive: u32) -> Member {

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -12,7 +12,8 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::congestion_control::{self, CongestionControl};
-use crate::{Credentials, CredentialsId, Expiry, Role, Scope};
+use crate::names::Name;
+use crate::{Credentials, CredentialsId, Expiry, Role, Scope, priority};
 
 /// Below the kernel's first retransmission of a SYN, so that a healed partition is noticed sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -32,23 +33,34 @@ const MIN_RETRANSMISSION_WAIT_US: libc::c_int = 50_000;
 /// The runtime that drives this process's outgoing connections, and its listeners unless they were
 /// started on another. Nothing may block on it.
 pub fn runtime() -> &'static Runtime {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("wire"));
+    static RUNTIME: LazyLock<Runtime> =
+        LazyLock::new(|| start_runtime("wire", priority::start_runtime_thread));
+    assert!(catena_os::simulation::scheduler().is_none(), "simulated code must use `catena_wire::task`");
     &RUNTIME
 }
 
 /// For a listener that [keeps its clients apart](crate::Listener::keeping_clients_apart).
 pub(crate) fn clients_runtime() -> &'static Runtime {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("clients"));
-    &RUNTIME
+    CLIENTS_RUNTIME.get_or_init(|| start_runtime("clients", priority::start_clients_thread))
 }
 
-fn start_runtime(thread_name: &str) -> Runtime {
+static CLIENTS_RUNTIME: OnceLock<Runtime> = OnceLock::new();
+
+/// Whether requests are arriving faster than this process's threads can handle them.
+pub fn has_backlog() -> bool {
+    // A thread moves this many tasks to the shared queue when its own queue overflows.
+    const OVERFLOW_TASKS: usize = 128;
+    let mut runtimes = CLIENTS_RUNTIME.get().into_iter().chain([runtime()]);
+    runtimes.any(|runtime| runtime.metrics().global_queue_depth() >= OVERFLOW_TASKS)
+}
+
+fn start_runtime(thread_name: &str, set_priority: fn()) -> Runtime {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = Builder::new_multi_thread();
     builder
         .worker_threads(cores.clamp(2, 4))
         .thread_name(thread_name)
-        .on_thread_start(crate::priority::start_runtime_thread)
+        .on_thread_start(set_priority)
         .enable_all();
     crate::without_signals(|| builder.build()).expect("the process can start threads")
 }
@@ -150,6 +162,7 @@ impl Endpoint {
 
     /// The first attempt to end decides, and the others are closed.
     pub(crate) async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        let address = Name::of(address).map_or(Ok(address), |name| name.current_address())?;
         let again = async |delay| {
             tokio::time::sleep(delay).await;
             self.connect_once(address).await

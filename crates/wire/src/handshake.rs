@@ -25,7 +25,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::encoding::{decode, encode};
 use crate::error::malformed;
+use crate::names::Name;
 use crate::no_sigpipe::NoSigpipe;
+use crate::shared_subnets::keep_to_own_interface;
 use crate::shares::{ClientConnections, CountedConnection};
 use crate::{Claims, Endpoint, Error, PROTOCOL_VERSION, Peer, RENEW, check_protocol_version};
 
@@ -107,8 +109,10 @@ pub(crate) async fn dial(
     purpose: Purpose,
 ) -> Result<Established, Error> {
     let mut was_greeted = false;
+    let name = Name::of(address);
     let attempt = async {
         let mut socket = endpoint.connect(address).await?;
+        keep_to_own_interface(endpoint, &socket);
         let credentials = &endpoint.credentials;
         socket.write_all(&greeting(credentials.cluster())).await?;
         expect_greeting(&mut socket, credentials.cluster()).await?;
@@ -130,6 +134,7 @@ pub(crate) async fn dial(
     let outcome: io::Result<_> = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
         .await
         .unwrap_or_else(|_| Err(io::Error::other("it accepts connections but does not answer")));
+    name.filter(|_| outcome.is_err()).into_iter().for_each(Name::look_up_soon);
     outcome.map_err(|error| explain(&error, address, was_greeted)).inspect_err(warn_if_permanent)
 }
 
@@ -188,6 +193,7 @@ pub(crate) async fn accept(
     offer: Offered,
 ) -> io::Result<Accepted> {
     let address = socket.peer_addr()?;
+    keep_to_own_interface(endpoint, &socket);
     let credentials = &endpoint.credentials;
     socket.write_all(&greeting(credentials.cluster())).await?;
     expect_greeting(&mut socket, credentials.cluster()).await?;

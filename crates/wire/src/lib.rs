@@ -32,13 +32,16 @@ mod lane;
 mod listener;
 pub mod manager;
 pub mod meta;
+mod names;
 mod no_sigpipe;
 mod priority;
 mod protocol;
 pub mod room;
+mod shared_subnets;
 mod shares;
 mod signal_mask;
 pub mod storage;
+pub mod task;
 #[cfg(test)]
 mod tests;
 mod thread_pool;
@@ -50,20 +53,24 @@ pub use congestion_control::CongestionControl;
 pub use control::{
     CHECK_IN_TIMEOUT, Caller, CandidateId, CheckIn, CheckInAck, Contacts, Elected, Handler, HedgedCaller,
     LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES, LeaderClient, LinkQuality, MAX_CALLS, REPORT_INTERVAL,
-    Service, check_in_with_metas, control_bytes_sent,
+    Service, SimulatedNetwork, check_in_with_metas, control_bytes_sent,
 };
 pub use credentials::{
     Authority, Claims, Credentials, CredentialsError, CredentialsId, DAY, EtcdAuthority, Expiry,
     ExpiryWarner, RENEW, Role, Scope, Signature, Volumes,
 };
-pub use endpoint::{Endpoint, Peer, runtime};
+pub use endpoint::{Endpoint, Peer, has_backlog, runtime};
 pub use error::Error;
 pub use fork::{close_at_fork, close_inherited_sockets};
 pub use handshake::{Acceptance, Hello};
 pub use lane::{Lane, LaneHandler, LanePool, MAX_HEADER_BYTES, Opening, lane_bytes_moved};
 pub use listener::{Listener, Server};
-pub use priority::{Bulk, Processor, prioritise_connections, raise_priority, reset_priority};
+pub use names::{InvalidAddress, parse_address};
+pub use priority::{
+    Bulk, Processor, prioritise_connections, prioritise_session, raise_priority, reset_priority,
+};
 pub use protocol::{OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
+pub use shared_subnets::interfaces_needing_arp_settings;
 pub use signal_mask::{leave_signals_to_the_program, without_signals};
-pub use thread_pool::{ThreadPool, spawn_at_default_priority};
+pub use thread_pool::{ThreadPool, Turn, spawn_at_default_priority};
 pub use unix_peer::unix_peer;

@@ -13,7 +13,7 @@ use catena_types::heartbeat::{Counters, FileTraffic, Grant, Heartbeat, Lineage};
 use catena_types::{Chain, ChainId, ChainRollbacks, ChainVersion, Era, FormatLevel, TargetId};
 use serde::{Deserialize, Serialize};
 
-use crate::chain_table::{KnownMembers, NumberedChains};
+use crate::chain_table::{KnownMembers, NumberedChains, NumberedTargets};
 use crate::conditions::Condition;
 pub use crate::conditions::Health;
 use crate::meta::Usage;
@@ -31,6 +31,9 @@ pub const CHECK_ADDRESSES: &str =
 /// The most chains that one [`Request::Chains`] may name.
 pub const MAX_CHAINS_ASKED: usize = 256;
 
+/// How long the manager holds a [`Request::NewerChains`] while none of the chains changes.
+pub const CHAINS_WAIT: Duration = Duration::from_millis(400);
+
 /// Marks the manager's [`Service`].
 pub struct Manager;
 
@@ -44,6 +47,15 @@ impl Service for Manager {
 
     fn is_not_leader(response: &Response) -> bool {
         matches!(response, Response::NotLeader)
+    }
+
+    fn downgrade(request: &Request, version: u16) -> Option<Request> {
+        match request {
+            Request::NewerChains(known) if version < 11 => {
+                Some(Request::Chains(known.iter().map(|&(id, _)| id).collect()))
+            }
+            _ => None,
+        }
     }
 }
 
@@ -120,6 +132,10 @@ pub enum Request {
     /// The sender has served under this chain table, so a leader whose store lacks it must stop. Servers only. Answered by
     /// `Done`.
     ShowLineage(Lineage),
+    /// As `Chains`, but only later versions than these are sent, and the manager waits up to [`CHAINS_WAIT`] for one.
+    NewerChains(Vec<(ChainId, ChainVersion)>),
+    /// From a meta server: what these chains may serve of this volume while they are unproven. Answered by `Settled`.
+    Settled(u32, Vec<ChainId>),
 }
 
 /// A manager's answer. Each [`Request`] says which variants it can get.
@@ -172,6 +188,9 @@ pub enum Response {
     Room(Room),
     /// Answers [`Request::Rollbacks`].
     Rollbacks(Vec<ChainRollbacks>),
+    /// Answers [`Request::Settled`]: each chain's version, and a revision of the volume. The members of that version have
+    /// every write of the write epochs that had ended by then.
+    Settled(Vec<(ChainId, ChainVersion, u64)>),
 }
 
 /// The kinds of server that elect a leader.
@@ -273,7 +292,7 @@ pub struct Table {
     /// The chains that changed after `since`, except for those in `numbered`.
     pub chains: Vec<PackedChain>,
     /// Targets that are silent, nearly full or slow. New data should prefer chains that have none of them.
-    /// Always the whole list.
+    /// Always the whole list, except for those in `numbered_advice`.
     pub avoid: Vec<TargetId>,
     /// The targets in `avoid` whose drive or link is slow. Reads should prefer other members too.
     pub slow: Vec<TargetId>,
@@ -282,18 +301,29 @@ pub struct Table {
     /// The chains that have too few members to take writes because their other drives are full. Always the whole list.
     #[serde(default)]
     pub full_chains: Box<[ChainId]>,
-    /// The ordinary chains that changed, for a caller that has asked for this form.
+    /// The ordinary chains that changed, for a caller that has asked for this form, unless the page is shorter without it.
     pub numbered: Option<Box<NumberedChains>>,
+    /// Only with `numbered`, and only for a caller of protocol version 11 or later.
+    pub numbered_advice: Option<Box<NumberedAdvice>>,
+}
+
+/// The part of a [`Table`]'s advice that is in the compact form.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NumberedAdvice {
+    /// More of [`Table::avoid`].
+    pub avoid: NumberedTargets,
+    /// More of [`Table::slow`].
+    pub slow: NumberedTargets,
 }
 
 impl Table {
-    /// The encoded length of the page's chains.
-    pub fn chain_bytes(&self) -> usize {
-        self.chains
-            .iter()
-            .map(PackedChain::bytes)
-            .chain(self.numbered.iter().map(|chains| chains.bytes()))
-            .sum()
+    /// About how many bytes the page's chains and advice take in a message.
+    pub fn bytes(&self) -> usize {
+        let numbered = self.numbered.iter().map(|chains| chains.bytes());
+        let numbered =
+            numbered.chain(self.numbered_advice.iter().map(|it| it.avoid.bytes() + it.slow.bytes()));
+        let advice = size_of_val(&*self.avoid) + size_of_val(&*self.slow) + size_of_val(&*self.full_chains);
+        self.chains.iter().map(PackedChain::bytes).chain(numbered).sum::<usize>() + advice
     }
 }
 
@@ -351,6 +381,11 @@ pub enum Admin {
     AnnounceDoubts(Vec<(ChainId, ChainVersion)>),
     /// Leaves a volume out of the status and of backups, until a meta leader next records its lineage.
     ForgetVolume(u32),
+    /// Says that these silent servers are switched off, so that their chains cannot be serving without the manager.
+    ConfirmOff(Vec<String>),
+    /// Changes nothing, and is refused while some chain may be serving with no member that hears the manager. A restore
+    /// sends it.
+    ReachEveryChain,
 }
 
 /// What the operator wants of a chain that has lost writes.

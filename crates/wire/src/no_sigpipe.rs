@@ -7,10 +7,27 @@ use std::io::{self, IoSlice, Write};
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::{mem, ptr};
 
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
+
+/// For a `splice` into a socket, which has no flag that suppresses the signal.
+pub(crate) fn without_sigpipe<T>(send: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    // SAFETY: zeros are a valid set and a valid time, and the calls touch only these and this thread's signals.
+    unsafe {
+        let (mut sigpipe, mut former) = (mem::zeroed(), mem::zeroed());
+        libc::sigaddset(&mut sigpipe, libc::SIGPIPE);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &sigpipe, &mut former);
+        let outcome = send();
+        if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+            libc::sigtimedwait(&sigpipe, ptr::null_mut(), &mem::zeroed());
+        }
+        libc::pthread_sigmask(libc::SIG_SETMASK, &former, ptr::null_mut());
+        outcome
+    }
+}
 
 /// A socket whose sends fail with `EPIPE` alone.
 pub(crate) struct NoSigpipe<S>(pub S);

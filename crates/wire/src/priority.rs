@@ -16,6 +16,7 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 const NICENESS_BOOST: i32 = 15;
+const SESSION_NICENESS: &[u8] = b"-15";
 const MIN_BULK_BYTES: usize = 1 << 20;
 /// Longer than the usual time slice, which is at most 3 ms.
 const BULK_SLICE_NS: u64 = 10_000_000;
@@ -38,6 +39,25 @@ pub fn reset_priority() {
 /// nothing heavy there. Call it before the runtime is first used.
 pub fn prioritise_connections() {
     CONNECTIONS_ARE_URGENT.store(true, Relaxed);
+}
+
+/// Gives this process a larger share of busy processors, if it leads its session and is allowed to.
+///
+/// By default Linux shares them equally between sessions, and a thread's priority counts only within its own. A leader
+/// that works for a whole cluster would then get no more than each storage server beside it.
+pub fn prioritise_session() {
+    // In a container the session's leader may be outside the PID namespace. Its ID is then 0, which rustix cannot hold.
+    // SAFETY: the call takes no pointer.
+    if unsafe { libc::getsid(0) } == getpid().as_raw_pid() {
+        let _ = std::fs::write("/proc/self/autogroup", SESSION_NICENESS);
+    }
+}
+
+/// Threads that serve clients run behind those that serve heartbeats, and ahead of the rest.
+pub(crate) fn start_clients_thread() {
+    if CONNECTIONS_ARE_URGENT.load(Relaxed) {
+        let _ = setpriority_process(None, *DEFAULT_NICENESS - NICENESS_BOOST * 2 / 3);
+    }
 }
 
 pub(crate) fn start_runtime_thread() {

@@ -60,9 +60,10 @@ struct Counts {
 pub(crate) struct CountedConnection(Option<(ClientConnections, Option<CredentialsId>)>);
 
 impl ClientConnections {
-    /// A listener that serves lanes needs most of its descriptors for those.
+    /// A listener that serves lanes needs most of its descriptors for those. Any other leaves a tenth for handshakes, and
+    /// the rest for the storage servers' connections.
     pub fn new(has_lanes: bool) -> Self {
-        Self { eighths: if has_lanes { 1 } else { 7 }, counts: Arc::default() }
+        Self { eighths: if has_lanes { 1 } else { 6 }, counts: Arc::default() }
     }
 
     /// `None` if the peer has too many. Servers and admins are never refused.

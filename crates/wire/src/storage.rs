@@ -3,15 +3,20 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use catena_types::heartbeat::{BayInfo, TermPosition};
+use catena_types::extension::Token;
+use catena_types::heartbeat::{BayInfo, NextGroup, TermPosition};
 use catena_types::{
-    BLOCK_BYTES, ChainId, ChainVersion, CheckKind, Checks, ChunkId, Payload, Refusal, TargetId, Version,
-    Write,
+    BLOCK_BYTES, ChainId, ChainVersion, CheckKind, Checks, ChunkId, InodeRanges, Payload, Refusal, TargetId,
+    Version, Write,
 };
 use serde::{Deserialize, Serialize};
 
 /// The most identifiers in one [`Response::Listed`].
 pub const MAX_LISTED: u32 = 16_384;
+/// The most parts in a [`Request::WriteEach`] or a [`Request::ListEach`].
+pub const MAX_TOGETHER: usize = 64;
+/// The most identifiers for one chain in a [`Response::EachListed`].
+pub const MAX_LISTED_FOR_EACH: u32 = 512;
 
 /// One target's copy of a chain, at the version that the sender believes to be current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +67,8 @@ pub enum Request {
         read: Read,
         /// The server counts as overloaded if it is sending to more readers than this.
         max_readers: u32,
+        /// If the first block is being sent to more readers than this, the answer is [`Response::Crowded`].
+        max_fellow_readers: Option<u32>,
     },
     /// Describes a page of one member's own copies. From admins only. Answered with `Inspected` or `Refused`.
     Inspect {
@@ -110,6 +117,49 @@ pub enum Request {
         /// The drive.
         target: TargetId,
     },
+    /// As `Peer`, for a write whose bytes come before their message, because they are still arriving at the sender.
+    PeerBytes,
+    /// From servers only. Up to [`MAX_TOGETHER`] deletions and fences, on chains that one drive heads. Answered with
+    /// `EachWritten`.
+    WriteEach(Vec<(Route, Write)>),
+    /// From servers only. Lists some files' live chunks on up to [`MAX_TOGETHER`] chains of one drive. Answered with
+    /// `EachListed`. A chain's page is its last if it is shorter than `limit`.
+    ListEach {
+        /// Each replica, with the chunk after which its page starts.
+        chains: Vec<(Route, Option<ChunkId>)>,
+        /// The files whose chunks are wanted.
+        inodes: InodeRanges,
+        /// For each chain. At most [`MAX_LISTED_FOR_EACH`].
+        limit: u32,
+    },
+    /// Asks a [referee](catena_types::extension) to extend a host's leases. Answered with `Extended` or `Refused`.
+    ExtendLeases {
+        /// The replica that the request is for.
+        route: Route,
+        /// The volume's number.
+        volume: u16,
+        /// From the host's last poll.
+        token: Token,
+    },
+    /// From servers and admins only. Has a referee refuse lower tokens. Answered with `ExtensionsEnded` or `Refused`.
+    RevokeTokens {
+        /// The replica that the request is for.
+        route: Route,
+        /// The volume's number.
+        volume: u16,
+        /// The lowest token that stays valid.
+        below: Token,
+    },
+    /// From servers only. As `RecordPosition`, but the drive also saves the group that follows the position. After a refusal,
+    /// the drive may still take a `RecordPosition`.
+    RecordNextGroup {
+        /// The volume's number.
+        volume: u16,
+        /// The drive, which must have a position of the same term already.
+        target: TargetId,
+        /// The group, with the position.
+        group: NextGroup,
+    },
 }
 
 /// A request for a range of one chunk.
@@ -130,6 +180,10 @@ pub struct Read {
     pub verify: bool,
     /// Others are writing the file, and the reader has asked for this range before.
     pub is_hot: bool,
+    /// The reader needs only the acknowledged writes. If the chain withholds reads, meta has said that the members of this
+    /// version have every write to the chunk.
+    #[serde(default)]
+    pub is_settled: bool,
 }
 
 /// The header that answers a [`Request`].
@@ -160,6 +214,16 @@ pub enum Response {
     PositionRecorded,
     /// Answers `Positions`, `DrivePositions` and `RecordPosition`.
     Positions(Positions),
+    /// The read was not served, because the server is sending the same bytes to many readers.
+    Crowded,
+    /// Answers `WriteEach`, in its order.
+    EachWritten(Vec<Result<Version, Refusal>>),
+    /// Answers `ListEach`, in its order.
+    EachListed(Vec<Result<Vec<ChunkId>, Refusal>>),
+    /// Answers `ExtendLeases`. False if the token is revoked.
+    Extended(bool),
+    /// Lower tokens are revoked, and their extensions have ended.
+    ExtensionsEnded(Token),
 }
 
 /// How many servers, at the least, record each position of a volume that has yet to name its witnesses.
@@ -178,6 +242,8 @@ pub struct Positions {
     /// For a server, false if one of its drives is not open. For one drive, false if it has been [absent](ABSENT_AFTER)
     /// since it last had the latest position, so that a leader may have gone on without it.
     pub is_complete: bool,
+    /// The drive's latest group. An answer to `RecordNextGroup`, or for a whole server, has none.
+    pub next_group: Option<NextGroup>,
 }
 
 /// One page of a member's copies, for comparison with the other members'.
@@ -245,6 +311,12 @@ pub struct Data {
     /// One bound [check](Checks) for each block that is sent.
     #[serde(default)]
     pub checks: Vec<u64>,
+    /// The version's history, in answer to [`Request::ReadStored`] only.
+    #[serde(default)]
+    pub overwrites: Vec<catena_types::Overwrite>,
+    /// The most other readers that a reader of the first block has met at this server, since the block was cached.
+    #[serde(default)]
+    pub fellow_readers: u32,
 }
 
 impl Data {
@@ -274,11 +346,14 @@ impl Request {
                 Some(*route)
             }
             Self::Inspect { route, .. } => Some(*route),
+            Self::ExtendLeases { route, .. } | Self::RevokeTokens { route, .. } => Some(*route),
             Self::ReadUnlessOverloaded { read, .. } | Self::ReadStored(read) => Some(read.route),
             Self::Ack | Self::RecordPosition { .. } | Self::Positions(_) | Self::DrivePositions { .. } => {
                 None
             }
-            Self::Peer | Self::Ping | Self::Probe { .. } | Self::AddDrive(_) | Self::RemoveDrive(_) => None,
+            Self::Peer | Self::PeerBytes | Self::RecordNextGroup { .. } => None,
+            Self::Ping | Self::Probe { .. } | Self::AddDrive(_) | Self::RemoveDrive(_) => None,
+            Self::WriteEach(_) | Self::ListEach { .. } => None,
         }
     }
 }

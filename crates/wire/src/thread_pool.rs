@@ -4,10 +4,11 @@
 //! within a memory budget or the recall of a lease that the client holds.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use catena_os::{Condvar, Mutex, MutexGuard, clock, thread};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const STUCK_AFTER: Duration = Duration::from_millis(250);
@@ -27,9 +28,18 @@ pub struct ThreadPool {
     work: Condvar,
 }
 
+/// One source of jobs, such as a file, among several that [take turns](ThreadPool::run_in_turn).
+#[derive(Default)]
+pub struct Turn {
+    last_round: AtomicU64,
+}
+
 #[derive(Default)]
 struct State {
-    queue: VecDeque<Job>,
+    /// Each job with its round, in the order of the rounds.
+    queue: VecDeque<(u64, Job)>,
+    /// The round of the job that started last.
+    round: u64,
     threads: usize,
     max_threads: usize,
     /// This many stay even when they are idle.
@@ -58,17 +68,28 @@ impl ThreadPool {
 
     /// Queues a job and returns at once. While the system refuses to start a thread, the job waits.
     pub fn run(self: &Arc<Self>, job: impl FnOnce() + Send + 'static) {
+        self.run_in_turn(&Turn::default(), job);
+    }
+
+    /// As [`Self::run`], but each round starts one job of each source, so a long backlog delays no other source.
+    pub fn run_in_turn(self: &Arc<Self>, turn: &Turn, job: impl FnOnce() + Send + 'static) {
         let mut state = self.state.lock();
-        state.queue.push_back(Box::new(job));
+        let round = state.round.max(turn.last_round.load(Relaxed)) + 1;
+        turn.last_round.store(round, Relaxed);
+        let position = state.queue.partition_point(|(earlier, _)| *earlier <= round);
+        state.queue.insert(position, (round, Box::new(job)));
         if !self.work.notify_one() && state.threads < state.max_threads {
             self.add_thread(&mut state);
         }
     }
 
-    /// Changes the limit. Threads above a lowered limit end once the queue is empty.
+    /// Changes the limit. Threads above a lowered limit start no further job.
     pub fn resize(self: &Arc<Self>, max_threads: usize) {
         let mut state = self.state.lock();
         state.max_threads = max_threads;
+        for _ in 0..max_threads.saturating_sub(state.began.len()).min(state.queue.len()) {
+            self.work.notify_one();
+        }
         self.add_missing_threads(&mut state);
     }
 
@@ -92,14 +113,18 @@ impl ThreadPool {
     /// Raises the limit while jobs are stuck, so that jobs which wait for one unavailable chain do not delay the rest.
     /// Call it periodically. It adds two threads for each stuck job, so a few calls get past a long run of such jobs.
     pub fn grow_for_stuck_jobs(self: &Arc<Self>, default_threads: usize) {
-        let stuck = self.state.lock().began.partition_point(|began| began.elapsed() >= STUCK_AFTER);
-        self.resize(default_threads + MAX_SPARE_THREADS.min(2 * stuck));
+        self.resize(default_threads + MAX_SPARE_THREADS.min(2 * self.stuck_jobs()));
+    }
+
+    /// How many jobs have been running for a quarter of a second.
+    pub fn stuck_jobs(&self) -> usize {
+        self.state.lock().began.partition_point(|began| clock::since(*began) >= STUCK_AFTER)
     }
 
     fn add_thread(self: &Arc<Self>, state: &mut State) {
         let pool = self.clone();
         match crate::without_signals(|| {
-            std::thread::Builder::new().name(self.name.into()).spawn(move || pool.work())
+            thread::Builder::new().name(self.name.into()).spawn(move || pool.work())
         }) {
             Ok(_) => state.threads += 1,
             Err(_) if self.borrow_reserved_thread() => state.threads += 1,
@@ -143,11 +168,15 @@ impl ThreadPool {
     }
 
     fn work(&self) {
+        catena_types::unpin();
         (self.on_thread_start)();
         let mut state = self.state.lock();
         loop {
-            if let Some(job) = state.queue.pop_front() {
-                let began = Instant::now();
+            if state.began.len() < state.max_threads
+                && let Some((round, job)) = state.queue.pop_front()
+            {
+                state.round = round;
+                let began = clock::now();
                 state.began.push(began);
                 MutexGuard::unlocked(&mut state, job);
                 let position = state.began.partition_point(|&earlier| earlier < began);
@@ -170,7 +199,7 @@ pub fn spawn_at_default_priority(name: &str, work: impl FnOnce() + Send + 'stati
     let start = || {
         let work = work.clone();
         crate::without_signals(|| {
-            std::thread::Builder::new().name(name.into()).spawn(move || {
+            thread::Builder::new().name(name.into()).spawn(move || {
                 crate::reset_priority();
                 let work = work.lock().take();
                 work.expect("only one thread starts")();
@@ -180,7 +209,24 @@ pub fn spawn_at_default_priority(name: &str, work: impl FnOnce() + Send + 'stati
     if let Err(error) = start() {
         tracing::warn!("cannot start a {name} thread, and will keep trying: {error}");
         while start().is_err() {
-            std::thread::sleep(RETRY_PAUSE);
+            thread::sleep(RETRY_PAUSE);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sources_take_turns_and_each_keeps_its_order() {
+        let (pool, turns) = (ThreadPool::new("test", 0), [Turn::default(), Turn::default()]);
+        let (sender, started) = std::sync::mpsc::channel();
+        for (source, job) in [(0, 1), (0, 3), (0, 5), (0, 6), (1, 2), (1, 4)] {
+            let sender = sender.clone();
+            pool.run_in_turn(&turns[source], move || sender.send(job).unwrap());
+        }
+        pool.resize(1);
+        assert!(started.iter().take(6).eq(1..=6));
     }
 }

@@ -8,15 +8,16 @@ use std::convert::Infallible;
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use catena_os::clock;
 use catena_types::{FormatLevel, Release, ReleaseTooOld};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::sleep;
 
 use crate::Backoff;
 use crate::manager::{Manager, Request, Response};
+use crate::task::sleep;
 use crate::{LeaderClient, conditions};
 
 const RELEASE_REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -117,6 +118,9 @@ pub struct Releases {
     pub format_level: FormatLevel,
     /// A host that runs several releases is listed once for each.
     pub nodes: Vec<NodeRelease>,
+    /// Some drive was opened with a block that has a CRC and no hash, so finalising must first compare the copies.
+    #[serde(default)]
+    pub has_bare_crcs: bool,
 }
 
 impl Releases {
@@ -208,6 +212,7 @@ impl LevelFollower {
             Reporter::Client => String::new(),
         };
         tokio::select! {
+            biased;
             never = self.report_release_for_ever(managers) => never,
             never = conditions::report_for_ever(node, managers) => never,
         }
@@ -216,7 +221,7 @@ impl LevelFollower {
     async fn report_release_for_ever(&self, managers: &LeaderClient<Manager>) -> Infallible {
         let mut backoff = FIRST_REPORT_BACKOFF;
         loop {
-            let deadline = Instant::now() + RELEASE_REPORT_LIFETIME;
+            let deadline = clock::now() + RELEASE_REPORT_LIFETIME;
             let answer = managers.round(&self.request(), RELEASE_REPORT_INTERVAL, deadline).await;
             let pause = match answer {
                 Ok(Response::FormatLevel(level)) => {

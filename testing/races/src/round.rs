@@ -48,8 +48,12 @@ pub fn play(seed: u64, focus: &Focus, cast: Cast) -> Result<(Geometry, Vec<Call>
     };
     let [founder, auditor] = [(); 2].map(|()| cast.sturdy.choose(&mut random).expect("there are hosts"));
     // A round cannot go on if its first calls fail, as they may in a crash.
-    let mut founder =
-        racer(cast.frail.filter(|frail| setting.is_early && !frail.may_crash).unwrap_or(founder), 0, true)?;
+    let frail_founder = cast.frail.filter(|frail| setting.is_early && !frail.may_crash);
+    let mut founder = match racer(frail_founder.unwrap_or(founder), 0, true) {
+        // A process that has lost a lock, as this one may have in another round, can change nothing through that mount.
+        Err(error) if frail_founder.is_some() && is_eio(&error) => racer(founder, 0, true),
+        outcome => outcome,
+    }?;
 
     let players = cast.players(&mut random);
     let start = Barrier::new(players.len() + 1);
@@ -76,6 +80,10 @@ pub fn play(seed: u64, focus: &Focus, cast: Cast) -> Result<(Geometry, Vec<Call>
     let mut calls = [raced?.concat(), founder.calls, racer(auditor, 0, false)?.audit(&setting)?].concat();
     calls.sort_by_key(|call| call.time.start);
     Ok((setting.geometry, calls))
+}
+
+fn is_eio(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<std::io::Error>().and_then(std::io::Error::raw_os_error) == Some(libc::EIO)
 }
 
 /// One thread's place on a host, with the one file that it has open.

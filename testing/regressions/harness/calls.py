@@ -1,6 +1,7 @@
 """Calls that may block for ever, and waiting for conditions."""
 
 import os
+import random
 import signal
 import threading
 import time
@@ -150,10 +151,12 @@ def in_process(function, *arguments, user=None):
     When the process exits, it closes its copies of the test's descriptors, which syncs those files.
     """
     reader, writer = Pipe(duplex=False)
+    seed = random.getrandbits(64)
     if pid := os.fork():
         writer.close()
         return Child(reader, pid)
     try:
+        random.seed(seed)  # Python has reseeded the child from the system.
         if user is not None:
             os.setgroups([])
             os.setgid(user)

@@ -17,7 +17,7 @@ libc = ctypes.CDLL(None, use_errno=True)
 libc.syscall.restype = libc.mmap.restype = c_long
 libc.mmap.argtypes = [c_void_p, c_size_t, c_int, c_int, c_int, c_long]
 libc.munmap.argtypes = [c_void_p, c_size_t]
-libc.msync.argtypes = libc.madvise.argtypes = [c_void_p, c_size_t, c_int]
+libc.msync.argtypes = libc.madvise.argtypes = libc.mprotect.argtypes = [c_void_p, c_size_t, c_int]
 libc.memcpy.argtypes = [c_void_p, c_void_p, c_size_t]
 libc.pread.restype = libc.pwrite.restype = c_ssize_t
 libc.pread.argtypes = libc.pwrite.argtypes = [c_int, c_void_p, c_size_t, c_long]

@@ -13,6 +13,8 @@ import urllib.request
 from collections.abc import Sequence
 from pathlib import Path
 
+import pytest
+
 from .calls import in_thread, wait_until
 from .commands import Command
 
@@ -39,6 +41,13 @@ class Lab:
         ]
         self.do("up", *sizes, *self.options, *options)
         os.environ.update(setting.split("=", 1) for setting in shlex.split(self.do("env").stdout)[1:])
+
+    def use_previous_release(self) -> Path:
+        """From now on, nodes and commands are the previous release's. Returns this release's program."""
+        if "CATENA_PREVIOUS_BINARY" not in os.environ:
+            pytest.skip("needs the previous release, which scripts/build-previous-release builds")
+        new, self.binary = self.binary, Path(os.environ["CATENA_PREVIOUS_BINARY"]).resolve()
+        return new
 
     # Programs
 

@@ -9,8 +9,10 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from .calls import attempt, in_process, in_thread
-from .files import PAGE, Mapping, libc, write_file
+from .files import PAGE, Mapping, checked, libc, write_file
 from .lab import Lab
+
+NO_ACCESS = 0
 
 
 @contextlib.contextmanager
@@ -44,12 +46,13 @@ def starved_after(
 @contextlib.contextmanager
 def inode_lock_held(lab: Lab, descriptor: int) -> Iterator[None]:
     """A write waits for its buffer, which is in a frozen mount. It then fails, and has sent no request."""
-    write_file(lab.path(2, "buffer"), bytes(PAGE))
+    write_file(lab.path(2, "buffer"), b"")
+    os.truncate(lab.path(2, "buffer"), PAGE)  # A hole needs no storage server.
     buffer = Mapping(os.open(lab.path(2, "buffer"), os.O_RDONLY), PAGE, writable=False)
-    os.truncate(lab.path(1, "buffer"), 0)
     lab.signal(signal.SIGSTOP, "mount-2")
     write = in_thread(libc.pwrite, descriptor, buffer.address, 1, 0).settle(0.2)
     assert not write.has_ended()
     yield
+    checked(libc.mprotect(buffer.address, PAGE, NO_ACCESS))
     lab.signal(signal.SIGCONT, "mount-2")
     assert write.result() == -1

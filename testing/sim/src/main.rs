@@ -3,7 +3,10 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use catena_sim::exhaustive::{QUICK_SCENES, Scene, THOROUGH_SCENES, explore};
+use catena_sim::exhaustive::{
+    Explored, QUICK_LEASE_SCENES, QUICK_SCENES, THOROUGH_LEASE_SCENES, THOROUGH_SCENES, explore,
+    explore_extensions,
+};
 use catena_sim::seeded::{self, Path};
 use clap::Parser;
 
@@ -16,7 +19,7 @@ struct Arguments {
     /// The first seed to run. From 1000000000 on, several drives of a chain lose data in each seed. From
     /// 2000000000 on, drives stay full or hung after an outage, or the operator tries to abandon every chain. From
     /// 3000000000 on, a chain is rebuilt from a member that has a corrupt block. From 4000000000 on, chains resume
-    /// from older copies.
+    /// from older copies. From 8000000000 on, they also have settled files. From 9000000000 on, servers lose the managers and give each other promises.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Run just this seed.
@@ -83,23 +86,28 @@ fn run_seeds(arguments: &Arguments) -> bool {
 }
 
 fn explore_all() -> bool {
-    let explore_one = |scene: &Scene| {
-        let (start, outcome) = (Instant::now(), explore(scene));
+    let explore_one = |name: &str, search: &dyn Fn() -> Result<Explored, String>| {
+        let (start, outcome) = (Instant::now(), search());
         match &outcome {
             Ok(found) => {
-                let (states, moves, depth, name) = (found.states, found.moves, found.depth, scene.name);
+                let Explored { states, moves, depth } = found;
                 println!(
                     "{states:>10} states {moves:>11} moves, {depth:>3} deep, {:>6.1?}: {name}",
                     start.elapsed()
                 );
             }
-            Err(violation) => println!("{} FAILED: {violation}", scene.name),
+            Err(violation) => println!("{name} FAILED: {violation}"),
         }
         outcome.is_ok()
     };
     std::thread::scope(|scope| {
         let scenes = QUICK_SCENES.iter().chain(THOROUGH_SCENES);
-        let searches: Vec<_> = scenes.map(|scene| scope.spawn(move || explore_one(scene))).collect();
+        let mut searches =
+            Vec::from_iter(scenes.map(|it| scope.spawn(move || explore_one(it.name, &|| explore(it)))));
+        let scenes = QUICK_LEASE_SCENES.iter().chain(THOROUGH_LEASE_SCENES);
+        searches.extend(scenes.map(|it| scope.spawn(move || explore_one(it.name, &|| it.explore()))));
+        searches
+            .push(scope.spawn(move || explore_one("a silent host extends its leases", &explore_extensions)));
         searches.into_iter().all(|search| search.join().unwrap_or(false))
     })
 }

@@ -50,27 +50,28 @@ impl Settings {
     /// Reads the `named` file, which must exist, or else the default file, which may be missing.
     pub fn load(named: Option<&Path>, program: &Command) -> Result<Self> {
         let path = named.unwrap_or(DEFAULT_PATH.as_ref());
-        match catena_mount::inherited_settings().map_or_else(|| std::fs::read_to_string(path), Ok) {
+        match catena_mount::inherited_settings().map_or_else(|| std::fs::read(path), |text| Ok(text.into())) {
             Err(error) if named.is_none() && error.kind() == std::io::ErrorKind::NotFound => {
                 Ok(Self { path: path.into(), ..Self::default() })
             }
-            text => {
-                Self::parse(path, &text.with_context(|| format!("cannot read {}", path.display()))?, program)
+            bytes => {
+                Self::parse(path, &bytes.with_context(|| format!("cannot read {}", path.display()))?, program)
             }
         }
     }
 
-    fn parse(path: &Path, text: &str, program: &Command) -> Result<Self> {
+    fn parse(path: &Path, bytes: &[u8], program: &Command) -> Result<Self> {
         let at = |offset: usize| {
-            let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+            let line = bytes.iter().take(offset).filter(|&&byte| byte == b'\n').count() + 1;
             format!("{}, line {line}", path.display())
         };
+        let text = str::from_utf8(bytes).map_err(|error| {
+            anyhow!("{}: this is not UTF-8; save the file in that encoding", at(error.valid_up_to()))
+        })?;
         let document = DeTable::parse(text).map_err(|error| {
-            anyhow!(
-                "{}: this is not TOML: {}",
-                at(error.span().map_or(0, |span| span.start)),
-                error.message()
-            )
+            let offset = error.span().map_or(0, |span| span.start);
+            let hint = lookalike_near(text, offset).unwrap_or_default();
+            anyhow!("{}: this is not TOML: {}{hint}", at(offset), error.message())
         })?;
         let mut entries = Vec::new();
         let mut add = |section: Option<&str>, key: &Spanned<DeString>, value: &DeValue| {
@@ -136,6 +137,18 @@ impl Settings {
             None => flag,
         })
     }
+}
+
+/// Text that is pasted from a web page or a word processor has characters that only look like spaces, quotes or dashes.
+fn lookalike_near(text: &str, offset: usize) -> Option<String> {
+    let start = text.get(..offset)?.rfind('\n').map_or(0, |end| end + 1);
+    let setting = text[start..].trim_start_matches('\u{feff}').split(['\n', '#']).next()?;
+    let odd = setting.chars().find(|letter| !letter.is_ascii() && !letter.is_alphanumeric())?;
+    let kind = if odd.is_whitespace() { "a special space" } else { "a character" };
+    Some(format!(
+        "; the line has {kind} (U+{:04X}) that TOML allows only inside quotes, so retype it",
+        u32::from(odd)
+    ))
 }
 
 /// The section that a command of the program reads, if it reads the file at all.

@@ -6,7 +6,7 @@ use crate::{Arguments, Command as Chosen};
 const SHIPPED: &str = include_str!("../../../../deploy/catena.toml");
 
 fn settings(text: &str) -> Result<Settings> {
-    Settings::parse("catena.toml".as_ref(), text, &Arguments::command())
+    Settings::parse("catena.toml".as_ref(), text.as_bytes(), &Arguments::command())
 }
 
 fn choose(text: &str, line: &str) -> Chosen {
@@ -39,7 +39,7 @@ fn a_files_store_is_that_of_one_volume() {
         [("catena.toml", "", 0), ("catena.toml", "[meta]\nvolume = 2", 2), ("volume-1.toml", "", 1)]
     {
         let text = format!("store = '/store'\n{more}");
-        let file = Settings::parse(path.as_ref(), &text, &Arguments::command()).unwrap();
+        let file = Settings::parse(path.as_ref(), text.as_bytes(), &Arguments::command()).unwrap();
         assert_eq!(Vec::from_iter((0..3).filter(|&it| file.store_of_volume(it).is_some())), [volume]);
     }
 }
@@ -60,13 +60,35 @@ fn each_slip_is_named_with_its_line_and_what_would_do() {
         ("[manager]\ncopies = 0", "`copies` cannot be \"0\" (0 is not in 1..=8)"),
         ("[meta]\nlisten = ['10.0.0.1:1']", "`listen` takes one IP:PORT"),
         ("[storage]\ndrive-gib = -1", "`drive-gib` cannot be \"-1\""),
-        ("store = '10.0.0.1:2379'", "write http://10.0.0.1:2379 for etcd"),
+        (
+            "store = '10.0.0.1:2379'",
+            "write https://HOST:PORT,...?tls=DIR (or http://HOST:PORT,... without TLS) for etcd",
+        ),
+        (
+            "store = 'https:/10.0.0.1:2379'",
+            "`store` cannot be \"https:/10.0.0.1:2379\" (write https://HOST:PORT",
+        ),
+        ("[storage]\ndomain = ''", "line 2: `domain` cannot be \"\" (it is empty)"),
+        ("[storage]\nname = ''", "line 2: `name` cannot be \"\" (it is empty)"),
+        ("[storage]\nname\u{a0}= 'a'", "a special space (U+00A0)"),
+        ("[storage]\nname = \u{201c}a\u{201d}", "a character (U+201C)"),
         ("log-format = 'xml'", "it takes text or json"),
         ("log-level = 'loud'", "`log-level` cannot be \"loud\""),
         ("encrypt-bulk = 'yes'", "it takes true or false"),
     ] {
         let error = format!("{:#}", settings(text).err().unwrap_or_else(|| panic!("{text} passed")));
         assert!(error.starts_with("catena.toml, line ") && error.contains(message), "{error}");
+    }
+}
+
+#[test]
+fn a_file_in_another_encoding_is_refused_with_its_line() {
+    for (bytes, line) in [(&b"[storage]\n# Z\xfcrich\n"[..], 2), (b"\xff\xfe[\0", 1)] {
+        let error = Settings::parse("catena.toml".as_ref(), bytes, &Arguments::command()).err().unwrap();
+        assert!(
+            error.to_string().starts_with(&format!("catena.toml, line {line}: this is not UTF-8")),
+            "{error}"
+        );
     }
 }
 

@@ -16,6 +16,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown, symlink};
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{SNAPSHOTS_DIRECTORY, SnapshotInfo};
@@ -26,6 +27,7 @@ use rustix::fs::{
 };
 use rustix::process::{fchdir, geteuid};
 
+use super::omissions::{self, Incomplete};
 use super::paths::{NO_FOLLOW, open_below, open_directory, resolve};
 use super::show;
 use crate::terminal::{plural, say};
@@ -56,6 +58,8 @@ struct OpenSnapshot {
     directory: PathBuf,
     /// The source, relative to the root. Only its last name may be a symbolic link.
     source: PathBuf,
+    /// The source's incomplete files.
+    incomplete: Option<Incomplete>,
 }
 
 /// What is to be restored below one existing directory.
@@ -76,7 +80,7 @@ struct Item {
     metadata: Metadata,
 }
 
-pub fn run(options: &Options) -> Result<()> {
+pub fn run(options: &Options) -> Result<ExitCode> {
     let cannot = || format!("cannot restore {}", show(&options.source));
     let source = resolve(&options.source).with_context(cannot)?;
     let snapshot = OpenSnapshot::holding(&source).with_context(cannot)?;
@@ -92,7 +96,8 @@ pub fn run(options: &Options) -> Result<()> {
             format!(" {} existed and stayed unchanged; --replace would replace them.", plural(kept, "file"))
         }
     };
-    say(format!("Restored {} to {}.{kept}", plural(restored as u64, "file"), show(&destination)))
+    say(format!("Restored {} to {}.{kept}", plural(restored as u64, "file"), show(&destination)))?;
+    Ok(omissions::report(snapshot.incomplete))
 }
 
 impl OpenSnapshot {
@@ -108,10 +113,19 @@ impl OpenSnapshot {
                 (File::from(open_below(CWD, root_path)?), File::from(open_directory(directory)?));
             let found = root.metadata()?;
             let is_root = |snapshot: &SnapshotInfo| snapshot.root.0 == found.ino();
-            if found.dev() == live.metadata()?.dev() && snapshots::list(live)?.iter().any(is_root) {
+            if found.dev() == live.metadata()?.dev()
+                && let Some(info) = snapshots::list(&live)?.into_iter().find(is_root)
+            {
                 let source = source.strip_prefix(root_path)?.to_owned();
                 open_below(&root, source.parent().unwrap_or(&source))?;
-                return Ok(Self { root, root_path: root_path.into(), directory: directory.into(), source });
+                let incomplete = Incomplete::of(&live, &info).and_then(|all| all.below(&source));
+                return Ok(Self {
+                    root,
+                    root_path: root_path.into(),
+                    directory: directory.into(),
+                    source,
+                    incomplete,
+                });
             }
         }
         bail!("it is not in a snapshot; give a path such as DIR/.snapshots/NAME or DIR/.snapshots/NAME/FILE")

@@ -8,7 +8,7 @@ use catena_mount::snapshots;
 use serde::Serialize;
 
 use super::{open_directory, show};
-use crate::terminal::{Output, table};
+use crate::terminal::{Output, printable, table};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("change").requires("every"))]
@@ -41,6 +41,8 @@ struct Row {
     due: String,
     /// Why the last attempt failed, if it did.
     failure: Option<String>,
+    /// The name of its newest snapshot, if that is incomplete.
+    incomplete_snapshot: Option<String>,
 }
 
 pub fn run(options: &Options) -> Result<()> {
@@ -52,13 +54,16 @@ pub fn run(options: &Options) -> Result<()> {
     }
     let found =
         snapshots::schedules(&directory).with_context(|| format!("cannot list the schedules of {path}"))?;
-    let rows = Vec::from_iter(found.into_iter().map(|ScheduleInfo { schedule, due, failure }| Row {
-        every: schedule.interval(),
-        interval_seconds: schedule.interval_seconds,
-        keep: schedule.keep,
-        due: due.to_string(),
-        failure,
-    }));
+    let rows = Vec::from_iter(found.into_iter().map(
+        |ScheduleInfo { schedule, due, failure, incomplete_snapshot }| Row {
+            every: schedule.interval(),
+            interval_seconds: schedule.interval_seconds,
+            keep: schedule.keep,
+            due: due.to_string(),
+            failure,
+            incomplete_snapshot: incomplete_snapshot.map(|name| String::from_utf8_lossy(&name).into()),
+        },
+    ));
     options
         .output
         .report(&rows, if rows.is_empty() { format!("{path} has no schedules.") } else { render(&rows) })
@@ -73,7 +78,14 @@ fn render(rows: &[Row]) -> String {
             row.failure.as_ref()?
         ))
     };
-    table(&["EVERY", "NEXT"], &["KEEP"], cells) + &String::from_iter(rows.iter().filter_map(warn))
+    let incomplete = rows.iter().filter_map(|row| row.incomplete_snapshot.as_deref()).map(|name| {
+        format!(
+            "\nWarning: snapshot '{}' is incomplete; 'catena snapshot list' names the files",
+            printable(name)
+        )
+    });
+    table(&["EVERY", "NEXT"], &["KEEP"], cells)
+        + &String::from_iter(rows.iter().filter_map(warn).chain(incomplete))
 }
 
 fn parse_interval(text: &str) -> Result<u32> {

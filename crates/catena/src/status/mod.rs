@@ -16,6 +16,7 @@ pub use render::{drive_name, losses, progress, verdict};
 use serde::Serialize;
 
 use crate::cluster::{ATTEMPT_TIMEOUT, Address, Cluster, TIMEOUT, volumes};
+use crate::silent_hosts::{self, SilentHost};
 use crate::terminal::{Output, Step};
 
 /// How long `--wait` must see a healthy cluster. It is longer than a lease, since a server that has only just
@@ -65,6 +66,7 @@ pub struct Report {
     pub hot_files: Vec<HotFile>,
     /// Only while some chain serves nothing.
     files_at_risk: Option<FilesAtRisk>,
+    silent_hosts: Vec<SilentHost>,
 }
 
 /// The files with data on chains that serve nothing.
@@ -89,6 +91,7 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     let mut report = Report::fetch(&cluster, &Names::new(cluster.endpoint.clone()))?;
     report.files_at_risk =
         (!report.status.unavailable.is_empty()).then(|| files_at_risk(&cluster, &report.status));
+    report.silent_hosts = silent_hosts::fetch(&cluster, &report.status);
     options.output.report(&report, render::report(&report, options))?;
     let is_failure = options.strict || report.health.affects_applications();
     Ok(if is_failure { exit_status(report.health).into() } else { ExitCode::SUCCESS })
@@ -137,7 +140,14 @@ impl Report {
         }
         runtime().block_on(names.learn(&status, NAMING_TIMEOUT));
         let (health, conditions) = (status.health(), status.conditions());
-        Ok(Self { health, conditions, hot_files: names.hot_files(&status), status, files_at_risk: None })
+        Ok(Self {
+            health,
+            conditions,
+            hot_files: names.hot_files(&status),
+            status,
+            files_at_risk: None,
+            silent_hosts: Vec::new(),
+        })
     }
 }
 

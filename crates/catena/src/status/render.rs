@@ -25,6 +25,7 @@ pub fn report(report: &Report, options: &Options) -> String {
         list("Under way", status.activities.iter().map(activity).collect()),
         list("Drives that need attention", troubled_drives(status)),
         report.files_at_risk.as_ref().map(|files| losses(status, files)).unwrap_or_default(),
+        crate::silent_hosts::render(&report.silent_hosts),
         hot_files(&report.hot_files[..report.hot_files.len().min(HOT_FILES)]),
         volumes(status),
         match status.servers.len() {

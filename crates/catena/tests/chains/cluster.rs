@@ -167,6 +167,7 @@ pub fn whole_chunk(route: Route, chunk: ChunkId) -> Request {
         cached_version: None,
         verify: false,
         is_hot: false,
+        is_settled: false,
     })
 }
 

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::thread::{JoinHandle, sleep, spawn};
 use std::time::{Duration, Instant};
 
-use catena_client::{AttributeChanges, Client, Config, Interrupt, NewTime};
+use catena_client::{AttributeChanges, Client, Config, Interrupt, NewTime, Reader};
 use catena_lab::{DriveFault, Kind, Options};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -280,6 +280,29 @@ fn a_writer_that_is_announcing_a_size_can_be_interrupted() {
     cluster.pause(Kind::Meta.node(0)).unwrap();
     kill().outcome("the interrupted write");
     cluster.resume(Kind::Meta.node(0)).unwrap();
+}
+
+/// These are the calls of the Python package.
+#[test]
+fn a_read_or_a_stat_that_shows_a_new_size_waits_for_the_followers() {
+    let cluster = small_cluster();
+    let [follower, writer, reader] = share(&cluster);
+    let (tell, told) = std::sync::mpsc::channel();
+    follower.client.on_new_size(move |_, _| {
+        let (held, released) = std::sync::mpsc::channel::<()>();
+        let _ = tell.send(held);
+        let _ = released.recv();
+    });
+    follower.client.follow_size(follower.handle).unwrap();
+    let write = Call::start(&writer, |file| file.client.write(file.handle, 100, b"more"));
+    let held = told.recv_timeout(Duration::from_secs(30)).expect("the follower is told");
+    let read = Call::start(&reader, |file| file.client.read(file.handle, 100, &mut [0; 8]).unwrap());
+    let stat = Call::start(&reader, |file| Reader::getattr(&file.client, file.inode).unwrap().size);
+    sleep(Duration::from_secs(1));
+    assert!(!read.0.is_finished() && !stat.0.is_finished());
+    drop((told, held));
+    assert_eq!((read.outcome("the read"), stat.outcome("the stat")), (4, 104));
+    write.outcome("the write").unwrap();
 }
 
 /// The limit on tasks applies to a whole process, so the test runs itself in another.

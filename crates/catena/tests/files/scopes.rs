@@ -168,7 +168,16 @@ fn is_allowed(lane: &mut Lane, request: &storage::Request, bytes: &[u8]) -> std:
 }
 
 fn whole(route: storage::Route, chunk: ChunkId) -> storage::Read {
-    storage::Read { route, chunk, offset: 0, length: 100, cached_version: None, verify: false, is_hot: false }
+    storage::Read {
+        route,
+        chunk,
+        offset: 0,
+        length: 100,
+        cached_version: None,
+        verify: false,
+        is_hot: false,
+        is_settled: false,
+    }
 }
 
 /// Sends the header of a write that replaces `chunk` with `payload`.
@@ -245,7 +254,7 @@ fn storage_servers_and_the_manager_enforce_limits_and_revocations() {
             let read = whole(route, chunk);
             for request in [
                 storage::Request::Read(read),
-                storage::Request::ReadUnlessOverloaded { read, max_readers: 99 },
+                storage::Request::ReadUnlessOverloaded { read, max_readers: 99, max_fellow_readers: None },
             ] {
                 assert_eq!(is_allowed(&mut lane, &request, b"").unwrap(), volume > 0, "{request:?}");
             }

@@ -77,10 +77,18 @@ fn stores_that_cannot_be_merged_fail_every_sync_and_overwrite_nothing() {
         let errors = [(&first, &files[0]), (&second, &files[1])].map(|(map, file)| {
             [map.flush(), file.sync_all(), file.sync_all()].map(|sync| sync.err()?.raw_os_error())
         });
-        let (fine, failed) = ([None; 3], [Some(libc::EIO); 3]);
+        let failed = [Some(libc::EIO); 3];
         let found = fs::read(&paths[1]).unwrap();
-        assert_eq!(found, if errors[1] == fine { b".b.." } else { b"a..." }, "{errors:?}");
-        assert!([[fine, fine], [fine, failed], [failed, fine]].contains(&errors), "{errors:?}");
+        assert_eq!(found, if errors[1] == failed { b"a..." } else { b".b.." }, "{errors:?}");
+        // The host whose stores were kept reports the other's loss at most once, as it would any dropped write.
+        let kept = errors.iter().find(|&syncs| *syncs != failed).expect("one host's stores are kept");
+        let reports = Vec::from_iter(kept.iter().flatten().copied());
+        let is_right = if errors.contains(&failed) {
+            matches!(reports[..], [] | [libc::EIO])
+        } else {
+            errors == [[None; 3]; 2]
+        };
+        assert!(is_right, "{errors:?}");
         // Before Linux 6.16 a host has such a page only while it owns the file, so nothing can collide.
         errors.contains(&failed) || !catena_lab::kernel_is_at_least(6, 16)
     });

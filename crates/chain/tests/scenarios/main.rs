@@ -163,21 +163,31 @@ fn a_chunks_history_shows_which_bytes_of_an_old_copy_are_still_good() {
     assert!(unchanged(&rig).is_empty());
 }
 
-// Known issue: repair-took-a-block-of-a-dropped-write
+const BARE_CRC: Check = Check::Crc { crc: 7, half_hash: 0 };
+
 #[test]
-#[should_panic(expected = "left: [true, true]")]
 fn a_chunks_history_vouches_for_no_version_that_the_chain_went_on_without() {
-    let mut rig = chain_holding("0123456789");
     let state = |rig: &Rig| rig.drives[0].committed[&CHUNK].0.clone();
-    (2..50).for_each(|sequence| _ = rig.patch((1, sequence), 4, "x"));
-    let kept = state(&rig).version;
-    let dropped = Version { sequence: kept.sequence + 1, ..kept };
+    let [mut rig, mut ahead] = [(); 2].map(|()| {
+        let mut rig = chain_holding("0123456789");
+        (2..50).for_each(|sequence| _ = rig.patch((1, sequence), 4, "x"));
+        rig
+    });
+    let kept = state(&rig);
+    let [dropped, dropped_later] = [(50, 0), (51, 4)].map(|(sequence, offset)| {
+        ahead.patch((1, sequence), offset, "z");
+        state(&ahead)
+    });
     rig.publish(&[0, 1], None, &[]);
     for sequence in 50..150 {
         rig.patch((1, sequence), 4, "y");
         assert_eq!(
-            [kept, dropped].map(|other| state(&rig).may_take_block_of(other, &(0..1), CheckKind::Crc)),
-            [true, false]
+            [&kept, &dropped, &dropped_later].map(|other| state(&rig).may_take_block_of(
+                other,
+                &(0..1),
+                BARE_CRC
+            )),
+            [true, false, false]
         );
     }
 }
@@ -190,11 +200,12 @@ fn a_chunks_history_keeps_distant_writes_apart_after_many_chain_versions() {
         rig.publish(&[0, 1], None, &[]);
         rig.patch((1, sequence), 0, "x");
     }
-    let old = state(&rig).version;
+    let old = state(&rig);
     rig.publish(&[0, 1], None, &[]);
     (14..24).for_each(|sequence| _ = rig.patch((1, sequence), 0, "y"));
     (24..80).for_each(|sequence| _ = rig.patch((1, sequence), 9, "z"));
-    assert!(state(&rig).is_unchanged_since(old, &(4..5)));
+    assert!(state(&rig).is_unchanged_since(old.version, &(4..5)));
+    assert!(state(&rig).may_take_block_of(&old, &(4..5), BARE_CRC));
 }
 
 #[test]
@@ -261,6 +272,21 @@ fn a_fence_waits_for_earlier_writes_and_refuses_later_ones() {
     assert_eq!(rig.answer(fence), None);
     rig.release();
     assert_eq!((rig.answer(fence), rig.answer(late)), (Some(Written), Some(Refused(Refusal::Fenced))));
+}
+
+#[test]
+fn a_read_for_a_move_costs_no_heirs_but_never_skips_an_orphan() {
+    for has_restarted in [false, true] {
+        let mut rig = chain_holding("old");
+        rig.hold = |envelope| matches!(envelope.message, Message::Stage(_));
+        rig.put((1, 2), CHUNK, "new");
+        if has_restarted {
+            rig.restart(0);
+        }
+        rig.publish(&[0], None, &[1, 2]);
+        assert_eq!(rig.read_settled(0), data("old").filter(|_| !has_restarted));
+        assert_eq!(rig.notes(0).contains(&Note::BlockedByHeirs), has_restarted);
+    }
 }
 
 #[test]

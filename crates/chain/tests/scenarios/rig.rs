@@ -218,6 +218,13 @@ impl Rig {
         ticket
     }
 
+    pub fn read_settled(&mut self, target: usize) -> Option<Answer> {
+        let (ticket, chain_version) = (self.ticket(), self.replicas[target].chain().version);
+        self.step(target, Event::ReadSettled { ticket, chain_version, chunk: CHUNK });
+        self.run();
+        self.answer(ticket)
+    }
+
     pub fn read(&mut self, target: usize) -> Option<Answer> {
         let ticket = self.start_read(target, CHUNK);
         self.answer(ticket)

@@ -1,6 +1,7 @@
 //! One request for one piece to one replica.
 
-use std::io;
+use std::io::{self, IoSliceMut};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use catena_types::{Member, Refusal};
@@ -8,7 +9,9 @@ use catena_wire::storage::{Read, Request, Response};
 use rustix::io::Errno;
 
 use super::Outcome;
+use super::ahead::{LongAnswer, Paused};
 use super::body::{Body, Progress};
+use super::unwanted::{Rest, Unwanted};
 use crate::Shared;
 use crate::call::Call;
 
@@ -20,6 +23,7 @@ pub enum AttemptOutcome {
     Answered(Outcome),
     Refused(Refusal),
     Overloaded(u32),
+    Crowded,
     /// The bytes failed their checksums.
     Mismatch,
     /// The lane failed, or the server's reply did not fit the request.
@@ -49,6 +53,10 @@ pub struct Attempt<'a> {
     pub read: Read,
     pub call: Call<'a>,
     body: Option<Body>,
+    /// If the request was for more than this piece.
+    long_answer: Option<LongAnswer>,
+    /// An earlier piece has waited for the drive, so this one says nothing about its speed.
+    is_continuation: bool,
     /// Time spent blocked on the replica, as opposed to copying bytes.
     pub waited: Duration,
     /// The value of `waited` when the answer began.
@@ -57,22 +65,56 @@ pub struct Attempt<'a> {
 }
 
 impl<'a> Attempt<'a> {
-    /// Sends the request. The server may refuse it as overloaded if it has more than `max_readers`.
-    pub fn start(load_guard: LoadGuard<'a>, read: Read, max_readers: Option<u32>) -> io::Result<Self> {
-        let request = max_readers
-            .map_or(Request::Read(read), |max_readers| Request::ReadUnlessOverloaded { read, max_readers });
-        let mut call = Call::start(load_guard.shared, load_guard.member.address, request, &[])?;
+    /// Sends the request. The server may refuse it if it has more readers than either limit.
+    pub fn start(
+        load_guard: LoadGuard<'a>,
+        read: Read,
+        max_readers: Option<u32>,
+        max_fellow_readers: Option<u32>,
+    ) -> io::Result<Self> {
+        let request = match max_readers.or(max_fellow_readers.and(Some(u32::MAX))) {
+            Some(max_readers) => Request::ReadUnlessOverloaded { read, max_readers, max_fellow_readers },
+            None => Request::Read(read),
+        };
+        let mut call = Call::start(load_guard.shared, load_guard.member.address, request)?;
         // The first call only sends. The response is received by a later call.
         call.try_response().inspect_err(|_| call.request_probe())?;
-        Ok(Self {
+        Ok(Self::new(load_guard, read, call))
+    }
+
+    fn new(load_guard: LoadGuard<'a>, read: Read, call: Call<'a>) -> Self {
+        Self {
             load_guard,
             read,
             call,
             body: None,
+            long_answer: None,
+            is_continuation: false,
             waited: Duration::ZERO,
             waited_for_body_from: None,
             ready: false,
-        })
+        }
+    }
+
+    /// Goes on with a request that was sent ahead, to receive `range` of its answer.
+    pub fn resume(shared: &'a Shared, paused: Paused, range: Range<u32>) -> Self {
+        let (Paused { member, is_fallback, call, mut answer }, bytes) = (paused, range.len());
+        shared.load.lock().begin_read_at(member.target, bytes, Instant::now());
+        let read = Read { offset: range.start, length: bytes as u32, ..answer.request };
+        Self {
+            body: answer.begin_piece(&read).and_then(|data| Body::new(&read, data, true)),
+            is_continuation: answer.has_begun(),
+            long_answer: Some(answer),
+            ready: true,
+            ..Self::new(LoadGuard { shared, member, bytes, is_fallback }, read, call.resume(shared))
+        }
+    }
+
+    /// Meanwhile it does not count as load, since its target would seem to have stopped answering.
+    pub fn pause(self) -> Box<Paused> {
+        let LoadGuard { member, is_fallback, .. } = self.load_guard;
+        let answer = self.long_answer.unwrap_or_else(|| LongAnswer::new(self.read));
+        Paused { member, is_fallback, call: self.call.pause(), answer }.into()
     }
 
     pub fn member(&self) -> Member {
@@ -82,6 +124,12 @@ impl<'a> Attempt<'a> {
     /// How long the network has held up an answer that has begun to arrive.
     pub fn held_up_for(&self) -> Duration {
         self.waited_for_body_from.map_or(Duration::ZERO, |from| self.waited - from)
+    }
+
+    /// Whether its bytes are arriving at a rate that will bring the rest within `limit`.
+    pub fn will_end_within(&self, limit: Duration, now: Instant) -> bool {
+        let (received, left) = self.body.as_ref().map_or((0, 0), Body::progress);
+        self.call.quiet_for(now) < limit / 2 && self.held_up_for() * (left as u32) < limit * received as u32
     }
 
     pub fn uses_destination(&self) -> bool {
@@ -103,7 +151,11 @@ impl<'a> Attempt<'a> {
         if self.body.is_none() {
             match self.call.try_response()? {
                 None => return Ok(None),
-                Some(Response::Data(data)) => {
+                Some(Response::Data(mut data)) => {
+                    if let Some(answer) = &mut self.long_answer {
+                        answer.begin(data)?;
+                        data = answer.begin_piece(&self.read).expect("its header has arrived");
+                    }
                     (self.body, self.waited_for_body_from) =
                         (Body::new(&self.read, data, is_free), Some(self.waited))
                 }
@@ -111,7 +163,11 @@ impl<'a> Attempt<'a> {
             }
         }
         let Some(body) = &mut self.body else { return Ok(Some(AttemptOutcome::Broken)) };
-        Ok(match body.receive(destination, |buffers| self.call.try_receive_bytes(buffers))? {
+        let source = |buffers: &mut [IoSliceMut<'_>]| match &mut self.long_answer {
+            Some(answer) => answer.try_receive(&mut self.call, buffers),
+            None => self.call.try_receive_bytes(buffers),
+        };
+        Ok(match body.receive(destination, source)? {
             Progress::Blocked => None,
             Progress::Complete => Some(AttemptOutcome::Answered(body.deliver(destination))),
             Progress::Mismatch => Some(AttemptOutcome::Mismatch),
@@ -126,32 +182,44 @@ impl<'a> Attempt<'a> {
             Response::Refused(Refusal::Absent) => AttemptOutcome::Answered(Outcome::Absent),
             Response::Refused(refusal) => AttemptOutcome::Refused(refusal),
             Response::Overloaded(readers) => AttemptOutcome::Overloaded(readers),
+            Response::Crowded => AttemptOutcome::Crowded,
             _ => AttemptOutcome::Broken,
         }
     }
 
-    /// Records how the replica did, and keeps the lane if it is fit for another request.
-    pub fn end(self, result: &AttemptOutcome) {
+    /// Records how the replica did, and keeps the lane if it is fit for another request. Returns what is left of a request
+    /// that was sent ahead.
+    pub fn end(mut self, result: &AttemptOutcome) -> Option<Box<Paused>> {
         let LoadGuard { shared, member, bytes, is_fallback } = self.load_guard;
         match (result, &self.body) {
             (AttemptOutcome::Answered(_), Some(body)) => {
-                let (queue, now) = (body.queue_depth(), Instant::now());
-                let mut load = shared.load.lock();
-                load.read_answered(member.target, bytes, self.waited, queue, now);
-                load.record_cache_hit(is_fallback, body.was_cached());
-                drop(load);
-                if body.wants_ack() { self.call.finish_with_ack() } else { self.call.finish() }
+                shared.crowd.observe(self.read.chunk.inode, body.fellow_readers(), self.held_up_for());
+                if !self.is_continuation {
+                    let (queue, now) = (body.queue_depth(), Instant::now());
+                    let mut load = shared.load.lock();
+                    load.read_answered(member.target, bytes, self.waited, queue, now);
+                    load.record_cache_hit(is_fallback, body.was_cached());
+                }
+                if self.long_answer.as_mut().is_some_and(|it| it.end_piece(body.partly_wanted_block())) {
+                    return Some(self.pause());
+                }
+                self.call.finish_read(body.wants_ack());
             }
             (AttemptOutcome::Refused(Refusal::Busy), _) => {
                 shared.load.lock().read_overtaken(member.target, bytes, BUSY_COUNTS_AS, Instant::now());
                 self.call.finish();
             }
-            (AttemptOutcome::Answered(_) | AttemptOutcome::Refused(_) | AttemptOutcome::Overloaded(_), _) => {
-                self.call.finish()
-            }
+            (
+                AttemptOutcome::Answered(_)
+                | AttemptOutcome::Refused(_)
+                | AttemptOutcome::Overloaded(_)
+                | AttemptOutcome::Crowded,
+                _,
+            ) => self.call.finish(),
             (AttemptOutcome::Mismatch | AttemptOutcome::BadDestination, _) => {}
             (AttemptOutcome::Broken, _) => self.call.request_probe(),
         }
+        None
     }
 
     /// Ends an attempt that a later one has beaten.
@@ -164,6 +232,17 @@ impl<'a> Attempt<'a> {
             shared.load.lock().read_overtaken(member.target, bytes, self.waited, Instant::now());
             self.call.request_probe();
         }
+        self.discard();
+    }
+
+    pub fn discard(self) {
+        let rest = match (&self.long_answer, &self.body) {
+            (Some(answer), _) => answer.rest(),
+            (None, body) => {
+                body.as_ref().map(|body| Rest { bytes: body.progress().1, wants_ack: body.wants_ack() })
+            }
+        };
+        Unwanted { call: self.call.pause(), rest }.discard(self.load_guard.shared);
     }
 }
 
@@ -200,10 +279,14 @@ mod tests {
                 cached_version: None,
                 verify: false,
                 is_hot: false,
+                is_settled: false,
             };
             let load_guard = LoadGuard { shared, member, bytes, is_fallback: false };
-            Attempt { waited: Duration::from_secs(1), ..Attempt::start(load_guard, read, None).unwrap() }
-                .overtaken();
+            Attempt {
+                waited: Duration::from_secs(1),
+                ..Attempt::start(load_guard, read, None, None).unwrap()
+            }
+            .overtaken();
         }
         assert_eq!(shared.liveness.state(member.address, Instant::now()), LivenessState::Answering);
         let targets = [TargetId(2), member.target];

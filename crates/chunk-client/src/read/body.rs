@@ -6,7 +6,7 @@
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
 
-use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, Checks, ChunkId};
+use catena_types::{BLOCK_BYTES, Buffer, CHUNK_BYTES, Check, Checks, ChunkId};
 use catena_wire::storage::{Data, Read};
 
 use super::Outcome;
@@ -34,17 +34,24 @@ pub struct Body {
     checked: usize,
 }
 
+/// Whether a header describes the bytes that were asked for.
+pub fn fits(read: &Read, data: &Data, checks: &Checks) -> bool {
+    let (offset, length) = read.span(data.chunk_length);
+    data.length == length
+        && (data.offset == offset || length == 0)
+        && data.chunk_length <= CHUNK_BYTES
+        && checks.count() == length.div_ceil(BLOCK_BYTES) as usize
+}
+
 impl Body {
     /// Returns `None` if `data` does not fit the request. Only one body at a time may `use_destination`; a competing
     /// attempt's body goes wholly to scratch.
     pub fn new(read: &Read, mut data: Data, use_destination: bool) -> Option<Self> {
         let (length, checks) = (data.length as usize, data.take_checks());
-        let (offset, expected) = read.span(data.chunk_length);
-        let fits = data.length == expected && (data.offset == offset || length == 0);
-        if !fits || data.chunk_length > CHUNK_BYTES || checks.count() != length.div_ceil(BLOCK) {
+        if !fits(read, &data, &checks) {
             return None;
         }
-        let start = ((read.offset - offset) as usize).min(length);
+        let start = ((read.offset % BLOCK_BYTES) as usize).min(length);
         let wanted = start..(start + read.length as usize).min(length);
         let whole_blocks = start.next_multiple_of(BLOCK)..if wanted.end == length {
             length
@@ -68,8 +75,24 @@ impl Body {
         self.data.wants_ack
     }
 
+    /// The bytes that have arrived, and those that have not.
+    pub fn progress(&self) -> (usize, usize) {
+        (self.received, self.data.length as usize - self.received)
+    }
+
+    pub fn fellow_readers(&self) -> u32 {
+        self.data.fellow_readers
+    }
+
     pub fn queue_depth(&self) -> u32 {
         self.data.queue_depth
+    }
+
+    /// The last block, if the piece ends inside it.
+    pub fn partly_wanted_block(&self) -> &[u8] {
+        let length = self.data.length as usize;
+        let bytes = if self.wanted.end < length { length - self.wanted.end / BLOCK * BLOCK } else { 0 };
+        &self.scratch[self.scratch.len() - bytes..]
     }
 
     /// Takes bytes from `source` until it gives none.
@@ -85,22 +108,25 @@ impl Body {
                 0 => return Ok(Progress::Blocked),
                 received => self.received += received,
             }
-            while self.checked < length && (self.checked + BLOCK).min(length) <= self.received {
-                let block = self.checked..(self.checked + BLOCK).min(length);
-                let first = self.data.offset / BLOCK_BYTES;
-                let check = self
-                    .checks
-                    .get(self.chunk, first, first + (block.start / BLOCK) as u32)
-                    .expect("the checks were counted");
-                self.checked = block.end;
-                // The three places meet at block boundaries, so one of them holds all of the block.
-                let places = self.places(destination, block);
-                if places.iter().any(|bytes| !bytes.is_empty() && !check.matches(bytes)) {
+            while let Some((block, check)) = self.next_block() {
+                if !check.matches(self.place(destination, block)) {
                     return Ok(Progress::Mismatch);
                 }
             }
         }
         Ok(Progress::Complete)
+    }
+
+    /// The next block that has arrived whole, which the caller must check.
+    fn next_block(&mut self) -> Option<(Range<usize>, Check)> {
+        let block = self.checked..(self.checked + BLOCK).min(self.data.length as usize);
+        if block.is_empty() || block.end > self.received {
+            return None;
+        }
+        let first = self.data.offset / BLOCK_BYTES;
+        let check = self.checks.get(self.chunk, first, first + (block.start / BLOCK) as u32);
+        self.checked = block.end;
+        Some((block, check.expect("the checks were counted")))
     }
 
     /// Completes the destination from scratch.
@@ -117,6 +143,11 @@ impl Body {
             bytes: end - start,
             chunk_length: self.data.chunk_length,
         }
+    }
+
+    /// Where a part of one block goes. The three places meet at block boundaries, so one of them holds it all.
+    fn place<'a>(&'a mut self, destination: &'a mut [u8], range: Range<usize>) -> &'a mut [u8] {
+        self.places(destination, range).into_iter().find(|place| !place.is_empty()).unwrap_or_default()
     }
 
     /// Where a range of the answer goes: before the direct part, in it, and after it.
@@ -154,6 +185,7 @@ mod tests {
             cached_version: None,
             verify: false,
             is_hot: false,
+            is_settled: false,
         }
     }
 

@@ -4,20 +4,25 @@
 //! all have failed, or the chain changes, another begins. Corruption is an error only if, in one
 //! round, every member reports its copy corrupt.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_types::{CHUNK_BYTES, Chain, ChainId, Member, Refusal};
+use catena_types::{CHUNK_BYTES, Chain, ChainId, ChunkId, Gate, Member, Refusal};
 use catena_wire::storage::Read;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rustix::event::PollFd;
 
+use super::ahead::Paused;
 use super::attempt::{Attempt, AttemptOutcome, LoadGuard};
+use super::crowd::MIN_FELLOW_READERS;
 use super::{Outcome, Piece};
 use crate::call::route;
 use crate::deadline::{Backoff, TICK};
+use crate::doubts::Inquiry;
 use crate::liveness::{LivenessState, QUIET, SILENT_AFTER};
 use crate::slow_links::HEDGE_AFTER;
-use crate::{Error, Shared};
+use crate::{Deadline, Error, Shared};
 
 /// An attempt that is this many hedge delays late, and has received nothing for `STALLED_AFTER`, is hedged even if the
 /// hedge budget is spent: its drive has stalled, although its server answers pings. An attempt that receives bytes
@@ -26,8 +31,19 @@ const STALLED_DELAYS: u32 = 4;
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 /// Longer, since a handshake may only be waiting for a core, and its hedge would begin another.
 const HANDSHAKE_STALLED_AFTER: Duration = Duration::from_secs(1);
+/// A crowd's links are full, so it takes longer to suspect that one is faulty.
+const HEDGE_IN_A_CROWD_AFTER: Duration = Duration::from_secs(3);
+/// A read that is unusually late after this long, and is not about to end, is hedged even if no hedges are left.
+const OVERDUE_AFTER: Duration = Duration::from_millis(1500);
+/// A smaller read costs its server less than a second request would.
+const MIN_BYTES_TO_TURN_AWAY: usize = 128 << 10;
 /// After this many checksum mismatches, a replica that reports its copy intact but sends bad bytes counts as corrupt.
 const MISMATCHES_TO_GIVE_UP: usize = 12;
+
+pub fn report_mismatch(shared: &Shared, chunk: ChunkId, address: SocketAddr) {
+    tracing::warn!(%chunk, %address, "bytes failed their checksums");
+    shared.counters.lock().checksum_mismatches += 1;
+}
 
 /// The read of one piece, with its attempts in progress and the members that have failed it.
 pub struct Fetch<'a, 'p> {
@@ -35,6 +51,7 @@ pub struct Fetch<'a, 'p> {
     piece: &'a mut Piece<'p>,
     chain: Arc<Chain>,
     is_hot: bool,
+    is_in_a_crowd: bool,
     /// Oldest first.
     attempts: Vec<Attempt<'a>>,
     /// Members that have had their chance in this round, and those of them whose copies are corrupt.
@@ -47,14 +64,42 @@ pub struct Fetch<'a, 'p> {
     mismatches: usize,
     next_round: Option<Instant>,
     backoff: Backoff,
+    inquiry: Inquiry,
 }
 
 impl<'a, 'p> Fetch<'a, 'p> {
-    /// Sends the first request.
+    /// Sends the first request, unless it has been sent ahead.
     pub fn new(shared: &'a Shared, chain: Arc<Chain>, piece: &'a mut Piece<'p>, is_hot: bool) -> Self {
-        let mut fetch = Self {
+        if let Some(ahead) = &mut piece.ahead {
+            ahead.discard_unless_for(&chain);
+        }
+        let paused = piece.was_asked_ahead().then(|| piece.ahead.as_mut()?.paused.take()).flatten();
+        let mut fetch = Self::idle(shared, chain, piece, is_hot);
+        match paused {
+            Some(paused) => fetch.attempts.push(Attempt::resume(shared, *paused, fetch.piece.range())),
+            None => fetch.launch(&fetch.candidates(Instant::now())),
+        }
+        fetch
+    }
+
+    /// Only sends a request, for so many bytes from the piece's offset.
+    pub fn ask_ahead(
+        shared: &'a Shared,
+        chain: Arc<Chain>,
+        piece: &'a mut Piece<'p>,
+        bytes: usize,
+        is_hot: bool,
+    ) -> Option<Box<Paused>> {
+        let mut fetch = Self::idle(shared, chain, piece, is_hot);
+        fetch.ask(&fetch.candidates(Instant::now()), bytes, false);
+        fetch.attempts.pop().map(Attempt::pause)
+    }
+
+    fn idle(shared: &'a Shared, chain: Arc<Chain>, piece: &'a mut Piece<'p>, is_hot: bool) -> Self {
+        Self {
             shared,
             is_hot,
+            is_in_a_crowd: shared.crowd.is_reading(piece.chunk.inode),
             piece,
             chain,
             attempts: Vec::new(),
@@ -65,9 +110,8 @@ impl<'a, 'p> Fetch<'a, 'p> {
             mismatches: 0,
             next_round: None,
             backoff: Backoff::default(),
-        };
-        fetch.launch(&fetch.candidates(Instant::now()));
-        fetch
+            inquiry: Inquiry::default(),
+        }
     }
 
     pub fn chain_id(&self) -> ChainId {
@@ -86,26 +130,38 @@ impl<'a, 'p> Fetch<'a, 'p> {
         }
     }
 
-    pub fn advance(&mut self) -> Result<Option<Outcome>, Error> {
+    pub fn advance(&mut self, deadline: Deadline<'_>) -> Result<Option<Outcome>, Error> {
         while let Some(index) = self.attempts.iter().position(|attempt| attempt.ready) {
             let destination_is_free = !self.attempts.iter().any(Attempt::uses_destination);
             self.attempts[index].ready = false;
             if let Some(result) = self.attempts[index].advance(self.piece.into, destination_is_free)
-                && let Some(outcome) = self.end_attempt(index, result)?
+                && let Some(outcome) = self.end_attempt(index, result, deadline)?
             {
                 return Ok(Some(outcome));
             }
         }
         if self.attempts.first().is_none_or(|oldest| oldest.waited >= TICK) {
+            if self.chain.withholds_reads
+                && self.inquiry.pursue(self.shared, &self.chain, self.piece.chunk, deadline)
+            {
+                self.begin_round();
+            }
             self.tick(Instant::now())?;
         }
         Ok(None)
     }
 
-    fn end_attempt(&mut self, index: usize, result: AttemptOutcome) -> Result<Option<Outcome>, Error> {
+    fn end_attempt(
+        &mut self,
+        index: usize,
+        result: AttemptOutcome,
+        deadline: Deadline<'_>,
+    ) -> Result<Option<Outcome>, Error> {
         let attempt = self.attempts.remove(index);
         let (member, read, waited) = (attempt.member(), attempt.read, attempt.waited);
-        attempt.end(&result);
+        if let (Some(rest), Some(ahead)) = (attempt.end(&result), &mut self.piece.ahead) {
+            ahead.paused = Some(rest);
+        }
         match result {
             AttemptOutcome::Answered(outcome) => {
                 self.finish(index, waited, outcome);
@@ -117,7 +173,22 @@ impl<'a, 'p> Fetch<'a, 'p> {
                 return Ok(None);
             }
             AttemptOutcome::BadDestination => return Err(Error::BadMemory),
-            AttemptOutcome::Mismatch => self.suspect(member, read.verify),
+            AttemptOutcome::Crowded => {
+                self.is_in_a_crowd = true;
+                // The hosts know the same, so by any other rule they would all choose the same member again.
+                let member = self.candidates(Instant::now()).choose(&mut rand::rng()).copied();
+                self.launch(member.as_slice());
+                return Ok(None);
+            }
+            AttemptOutcome::Mismatch => {
+                // The caller of a cancelled read may have emptied its destination.
+                deadline.check(format_args!("chain {}", self.chain.id))?;
+                match deadline.on_mismatch {
+                    Some(on_mismatch) => on_mismatch(self.piece.chunk, member.address),
+                    None => report_mismatch(self.shared, self.piece.chunk, member.address),
+                }
+                self.suspect(member, read.verify);
+            }
             AttemptOutcome::Refused(refusal @ (Refusal::Invalid | Refusal::Forbidden)) => {
                 return Err(Error::Refused { chain: self.chain.id, refusal });
             }
@@ -138,8 +209,6 @@ impl<'a, 'p> Fetch<'a, 'p> {
 
     /// Bad bytes do not prove a bad copy: they may have been damaged, or overwritten, on their way out.
     fn suspect(&mut self, member: Member, had_checked: bool) {
-        tracing::warn!(chunk = %self.piece.chunk, address = %member.address, "bytes failed their checksums");
-        self.shared.counters.lock().checksum_mismatches += 1;
         self.mismatches += 1;
         if !had_checked {
             self.suspected.push(member);
@@ -157,8 +226,13 @@ impl<'a, 'p> Fetch<'a, 'p> {
             self.shared.slow_links.lock().record_overtaken(server, held_up, took, Instant::now());
             attempt.overtaken();
         }
+        self.attempts.drain(..).for_each(Attempt::discard);
         for &member in &self.suspected {
-            self.shared.repairs.request(&self.shared.lanes, member.address, self.request(member));
+            self.shared.repairs.request(
+                &self.shared.lanes,
+                member.address,
+                self.request(member, self.piece.into.len()),
+            );
         }
         let mut counters = self.shared.counters.lock();
         counters.reads += 1;
@@ -216,8 +290,11 @@ impl<'a, 'p> Fetch<'a, 'p> {
         self.corrupt.clear();
     }
 
+    /// A chain that withholds reads may yet get a good copy back.
     fn is_all_corrupt(&self) -> bool {
-        !self.corrupt.is_empty() && self.chain.members.iter().all(|member| self.corrupt.contains(member))
+        !self.corrupt.is_empty()
+            && !self.chain.withholds_reads
+            && self.chain.members.iter().all(|member| self.corrupt.contains(member))
     }
 
     /// The shortest wait among the attempts whose servers are not silent. It also drops attempts that have timed out.
@@ -254,9 +331,13 @@ impl<'a, 'p> Fetch<'a, 'p> {
         };
         waited >= delay * STALLED_DELAYS && self.attempts.iter().all(is_stalled)
             || waited >= delay
-                && (self.attempts.iter().all(is_avoided) || self.shared.load.lock().spend_hedge())
+                && !self.attempts.iter().any(|attempt| attempt.will_end_within(delay, now))
+                && (self.attempts.iter().all(is_avoided)
+                    || !self.is_in_a_crowd && waited >= OVERDUE_AFTER
+                    || !self.is_in_a_crowd && self.shared.load.lock().spend_hedge())
             || self.attempts.last().is_some_and(|newest| {
-                newest.held_up_for() >= HEDGE_AFTER
+                newest.held_up_for()
+                    >= if self.is_in_a_crowd { delay.max(HEDGE_IN_A_CROWD_AFTER) } else { HEDGE_AFTER }
                     && self.shared.slow_links.lock().spend_hedge(newest.member().address, now)
             })
     }
@@ -290,16 +371,26 @@ impl<'a, 'p> Fetch<'a, 'p> {
         self.overloaded.iter().find(|(_, overloaded)| *overloaded == member).map(|&(readers, _)| readers)
     }
 
+    fn launch(&mut self, candidates: &[Member]) {
+        self.ask(candidates, self.piece.into.len(), self.attempts.is_empty());
+    }
+
     /// Starts an attempt. Each member may refuse the read once as overloaded. When all have, the one with the fewest
     /// readers must serve it.
-    fn launch(&mut self, candidates: &[Member]) {
+    fn ask(&mut self, candidates: &[Member], bytes: usize, may_be_refused: bool) {
         let fewest_readers = candidates.iter().map(|&member| self.readers_at(member)).min().flatten();
         let least_loaded = candidates.iter().filter(|&&member| self.readers_at(member) == fewest_readers);
-        let targets: Vec<_> = least_loaded.map(|member| member.target).collect();
-        let bytes = self.piece.into.len();
-        let has_choice = fewest_readers.is_none() && candidates.len() > 1 && self.attempts.is_empty();
+        let mut targets: Vec<_> = least_loaded.map(|member| member.target).collect();
+        if self.is_in_a_crowd {
+            targets.shuffle(&mut rand::rng());
+        }
+        let has_choice = fewest_readers.is_none() && candidates.len() > 1 && may_be_refused;
         let max_readers = has_choice.then(|| self.shared.load.lock().tolerable_readers(bytes)).flatten();
-        let home = self.piece.chunk.home(targets.iter().copied()).filter(|_| !self.is_hot);
+        let home =
+            self.piece.chunk.home(targets.iter().copied()).filter(|_| !self.is_hot && !self.is_in_a_crowd);
+        let may_be_turned_away =
+            Gate::Crowds.is_open() && has_choice && home.is_some() && bytes >= MIN_BYTES_TO_TURN_AWAY;
+        let max_fellow_readers = may_be_turned_away.then_some(MIN_FELLOW_READERS - 1);
         let chosen = self.shared.load.lock().begin_read(&targets, home, bytes, Instant::now());
         let Some(&member) = candidates.iter().find(|member| Some(member.target) == chosen) else { return };
         if !self.attempts.is_empty() {
@@ -307,15 +398,15 @@ impl<'a, 'p> Fetch<'a, 'p> {
         }
         let is_fallback = home.is_some_and(|home| home != member.target || !self.overloaded.is_empty());
         let load_guard = LoadGuard { shared: self.shared, member, bytes, is_fallback };
-        match Attempt::start(load_guard, self.request(member), max_readers) {
+        match Attempt::start(load_guard, self.request(member, bytes), max_readers, max_fellow_readers) {
             Ok(attempt) => self.attempts.push(attempt),
             Err(_) => self.failed.push(member),
         }
     }
 
-    fn request(&self, member: Member) -> Read {
+    fn request(&self, member: Member, bytes: usize) -> Read {
         let Piece { chunk, offset, known, is_hot, .. } = *self.piece;
-        let length = self.piece.into.len().min(CHUNK_BYTES.saturating_sub(offset) as usize) as u32;
+        let length = bytes.min(CHUNK_BYTES.saturating_sub(offset) as usize) as u32;
         let verify = self.suspected.contains(&member);
         let known = known.filter(|_| !verify);
         Read {
@@ -326,6 +417,8 @@ impl<'a, 'p> Fetch<'a, 'p> {
             cached_version: known,
             verify,
             is_hot,
+            is_settled: self.inquiry.settled_at == Some(self.chain.version)
+                || self.piece.is_for_move && !self.chain.withholds_reads,
         }
     }
 }

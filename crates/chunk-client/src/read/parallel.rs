@@ -4,12 +4,13 @@
 //! large read on a quiet client is split into parts, which several threads fetch at once. If the parts of a piece are
 //! not all of one version, or any part is late or fails, the read is made again in the ordinary way.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
 
 use catena_types::BLOCK_BYTES;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
+use super::fetch::report_mismatch;
 use super::{Outcome, Piece, fetch_all};
 use crate::{Deadline, Shared};
 
@@ -20,27 +21,37 @@ const CORES_FOR_EACH_READ: usize = 8;
 const MAX_READS: usize = 3;
 const MAX_WAIT: Duration = Duration::from_millis(100);
 
-static MAX_HELPED: LazyLock<usize> = LazyLock::new(|| {
-    MAX_READS.min(std::thread::available_parallelism().map_or(1, usize::from) / CORES_FOR_EACH_READ)
-});
+static MAX_HELPED: LazyLock<usize> =
+    LazyLock::new(|| MAX_READS.min(catena_types::core_count() / CORES_FOR_EACH_READ));
 
 static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let pool = ThreadPoolBuilder::new().num_threads(*MAX_HELPED * PARTS);
+    let pool =
+        ThreadPoolBuilder::new().num_threads(*MAX_HELPED * PARTS).start_handler(|_| catena_types::unpin());
     catena_wire::without_signals(|| pool.thread_name(|_| "parallel-read".into()).build()).ok()
 });
 
 /// `reads` counts those in progress, this one included.
-pub fn try_read(shared: &Shared, pieces: &mut [Piece<'_>], reads: usize) -> Option<Vec<Outcome>> {
+pub fn try_read(
+    shared: &Shared,
+    pieces: &mut [Piece<'_>],
+    reads: usize,
+    deadline: Deadline<'_>,
+) -> Option<Vec<Outcome>> {
     let bytes: usize = pieces.iter().map(|piece| piece.into.len()).sum();
-    let is_plain = pieces.len() <= PARTS && pieces.iter().all(|piece| piece.known.is_none());
+    let is_plain =
+        pieces.len() <= PARTS && pieces.iter().all(|piece| piece.known.is_none() && !piece.was_asked_ahead());
     if reads > *MAX_HELPED || bytes < 2 * MIN_PART_BYTES || !is_plain || !shared.load.lock().reads_are_quick()
     {
         return None;
     }
     let part_bytes = MIN_PART_BYTES.max(bytes / PARTS);
     let mut parts: Vec<Vec<_>> = pieces.iter_mut().map(|piece| split(piece, part_bytes)).collect();
+    let (mismatched, mismatches) = mpsc::channel();
+    let on_mismatch = |chunk, address| _ = mismatched.send((chunk, address));
     let fetch = |(part, outcome): &mut (Piece<'_>, Option<Outcome>)| {
-        let outcomes = fetch_all(shared, std::slice::from_mut(part), &[false], Deadline::within(MAX_WAIT));
+        let mut brief = Deadline::within(MAX_WAIT);
+        brief.on_mismatch = Some(&on_mismatch);
+        let outcomes = fetch_all(shared, std::slice::from_mut(part), &[false], brief);
         *outcome = outcomes.ok().and_then(|mut outcomes| outcomes.pop());
     };
     HELPERS.as_ref()?.in_place_scope(|scope| {
@@ -49,6 +60,10 @@ pub fn try_read(shared: &Shared, pieces: &mut [Piece<'_>], reads: usize) -> Opti
         parts.for_each(|part| scope.spawn(|_| fetch(part)));
         own.map(fetch);
     });
+    // The caller of a cancelled read may have emptied its destination, and only this thread can ask about that.
+    for (chunk, address) in mismatches.try_iter().filter(|_| !(deadline.cancelled)()) {
+        report_mismatch(shared, chunk, address);
+    }
     parts.iter().map(|parts| parts.iter().map(|(_, outcome)| *outcome).reduce(join)?).collect()
 }
 

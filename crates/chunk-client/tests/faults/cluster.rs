@@ -27,6 +27,8 @@ pub enum Mood {
     /// Sends half of a different version, then freezes.
     FreezesMidStream,
     Slow(Duration),
+    /// Turns away every read that allows it.
+    Crowded,
     /// Sends a flipped bit, and admits it when asked to verify.
     Rotten,
     /// Sends a flipped bit unless asked to verify.
@@ -41,6 +43,8 @@ pub struct Drive {
     pub mood: Mood,
     pub reads: usize,
     pub verifying_reads: usize,
+    /// Where the last read came from.
+    pub last_lane: Option<SocketAddr>,
     pub other_readers: u32,
     pub writes: Vec<Write>,
 }
@@ -58,6 +62,7 @@ pub struct World {
     /// The manager has so many pages to send that it never answers this client.
     pub pages_are_late: bool,
     pub forgotten: Version,
+    pub format_level: catena_types::FormatLevel,
     sequence: u64,
 }
 
@@ -76,8 +81,12 @@ impl Cluster {
     }
 
     pub fn with_chains(servers: usize, chains: &[[usize; 3]]) -> Self {
+        Self::at_level(Default::default(), servers, chains)
+    }
+
+    pub fn at_level(format_level: catena_types::FormatLevel, servers: usize, chains: &[[usize; 3]]) -> Self {
         let [_, server, client] = Credentials::ephemeral().map(Endpoint::new);
-        let world = Arc::new(Mutex::new(World::default()));
+        let world = Arc::new(Mutex::new(World { format_level, ..World::default() }));
         let node = |index| Arc::new(Node { world: world.clone(), index });
         let bind = || Listener::bind(&server, SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
         let start = |index| bind().with_lanes(node(index), 256).unwrap().serve(node(index)).unwrap();
@@ -153,11 +162,11 @@ impl Handler<Manager> for Node {
         let mut world = self.world.lock();
         let since = match request {
             manager::Request::Table { since, .. } if !world.pages_are_late => since,
-            manager::Request::Chains(ids) => {
-                let pack = |id: &ChainId| manager::PackedChain::new(&world.chains[id.0 as usize]);
+            manager::Request::NewerChains(ids) => {
+                let pack = |(id, _): &(ChainId, _)| manager::PackedChain::new(&world.chains[id.0 as usize]);
                 return manager::Response::Chains(ids.iter().map(pack).collect());
             }
-            manager::Request::ReportRelease(_) => return manager::Response::FormatLevel(Default::default()),
+            manager::Request::ReportRelease(_) => return manager::Response::FormatLevel(world.format_level),
             _ => return manager::Response::NotYet,
         };
         let page: Vec<_> = world.published.iter().skip(since as usize).take(8).cloned().collect();
@@ -181,7 +190,12 @@ impl LaneHandler for Node {
         match request {
             Request::Ping => lane.send(&Response::Pong),
             Request::Read(read) => self.read(lane, read),
-            Request::ReadUnlessOverloaded { read, max_readers } => {
+            Request::ReadUnlessOverloaded { max_fellow_readers: Some(_), .. }
+                if self.mood() == Mood::Crowded =>
+            {
+                lane.send(&Response::Crowded)
+            }
+            Request::ReadUnlessOverloaded { read, max_readers, .. } => {
                 let readers = self.world.lock().drives[self.index].other_readers;
                 if readers > max_readers {
                     lane.send(&Response::Overloaded(readers))
@@ -201,12 +215,18 @@ impl LaneHandler for Node {
             // As the previous release does.
             Request::RecordPosition { .. } => lane.send(&Response::PositionRecorded),
             Request::Peer
+            | Request::PeerBytes
+            | Request::WriteEach(_)
+            | Request::ListEach { .. }
             | Request::Probe { .. }
             | Request::Ack
             | Request::ReadStored(_)
+            | Request::RecordNextGroup { .. }
             | Request::Positions(_)
             | Request::DrivePositions { .. }
             | Request::Inspect { .. }
+            | Request::ExtendLeases { .. }
+            | Request::RevokeTokens { .. }
             | Request::AddDrive(_)
             | Request::RemoveDrive(_) => {
                 unreachable!("clients do not ask that")
@@ -235,8 +255,12 @@ impl Node {
     }
 
     fn read(&self, lane: &mut Lane, read: Read) -> io::Result<()> {
+        if !read.is_settled && self.world.lock().chains[read.route.chain.0 as usize].withholds_reads {
+            return lane.send(&Response::Refused(Refusal::Unavailable));
+        }
         let mut world = self.world.lock();
         world.drives[self.index].reads += 1;
+        world.drives[self.index].last_lane = Some(lane.peer().address);
         world.drives[self.index].verifying_reads += usize::from(read.verify);
         let found = world.chunks.get(&read.chunk).cloned();
         drop(world);

@@ -1,8 +1,11 @@
 //! The client against servers that freeze, stall, lie, refuse and vanish.
 
+mod ahead;
 mod cluster;
 mod placement;
 mod reads;
+#[cfg(debug_assertions)]
+mod settled;
 mod witnesses;
 mod writes;
 

@@ -91,6 +91,18 @@ fn slow_reads_leave_an_overloaded_server_but_are_served_when_all_are_overloaded(
     });
 }
 
+#[cfg(debug_assertions)]
+#[test]
+fn a_read_that_is_turned_away_as_one_of_a_crowd_is_served_once() {
+    let _open = catena_types::Gate::Crowds.open_in_test();
+    let cluster = Cluster::with_a_chunk();
+    cluster.set(&[0, 1, 2], Mood::Crowded);
+    cluster.read_many(5);
+    let counters = cluster.client.counters();
+    assert!(cluster.reads().iter().sum::<usize>() as u64 <= 5 + counters.hedges);
+    assert_eq!(counters.failed_read_attempts, 0);
+}
+
 #[test]
 fn a_stuck_read_hears_of_its_chain_ahead_of_the_table() {
     let mut cluster = Cluster::with_chains(4, &[[0, 1, 2]]);
@@ -109,6 +121,24 @@ fn a_corrupt_copy_is_bypassed_and_reported() {
         cluster.read(deadline()).unwrap();
         cluster.world().drives[..2].iter().all(|drive| drive.verifying_reads > 0)
     });
+}
+
+/// A host with enough cores splits such a read across threads, if its earlier reads were quick.
+#[test]
+fn a_large_read_blames_a_server_for_bad_bytes_unless_it_is_cancelled() {
+    const LARGE: usize = 1 << 20;
+    for is_cancelled in [true, false].repeat(5) {
+        let cluster = Cluster::with_a_chunk();
+        cluster.read_many(100);
+        let version = cluster.world().chunks[&chunk(0)].0;
+        cluster.world().chunks.insert(chunk(1), (version, Payload::checksummed(0, vec![1; LARGE].into())));
+        cluster.set(&[0, 1, 2], Mood::Garbles);
+        let mut into = vec![0; LARGE];
+        let piece = Piece::new(CHAIN, chunk(1), 0, &mut into);
+        let outcome = cluster.client.read(&mut [piece], deadline().unless(&|| is_cancelled));
+        assert!(is_cancelled || outcome.is_ok());
+        assert_eq!(cluster.client.counters().checksum_mismatches == 0, is_cancelled);
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::ptr::{NonNull, null_mut};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use catena_types::{BLOCK_BYTES, PageSize};
 use parking_lot::Mutex;
@@ -58,6 +58,8 @@ pub struct Block {
     memory: Arc<Memory>,
     storage: Storage,
     is_abandoned: AtomicBool,
+    /// The most other readers that one of its readers has met.
+    pub peak_fellow_readers: AtomicU32,
 }
 
 enum Storage {
@@ -107,7 +109,12 @@ impl Memory {
         {
             state.give_up_pages(group);
         }
-        Some(Block { memory: self.clone(), storage, is_abandoned: false.into() })
+        Some(Block {
+            memory: self.clone(),
+            storage,
+            is_abandoned: false.into(),
+            peak_fellow_readers: 0.into(),
+        })
     }
 }
 

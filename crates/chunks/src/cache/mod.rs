@@ -22,7 +22,7 @@ mod memory;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,15 +35,15 @@ pub use memory::Block;
 use memory::{Memory, footprint};
 use parking_lot::{Condvar, Mutex};
 
-use crate::disk::runs::Run;
+use crate::disk::runs::{Run, UNIT_BYTES};
 use crate::record::Record;
 
 /// How long a reader waits for a block that another reader is loading, before it goes to the device itself.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// A written block counts as popular if its earlier versions were read this often.
 const POPULAR_READS: u8 = 2;
-/// A search for room looks at this many blocks, and at two more for each block that needs room.
-const MIN_SEARCHED: usize = 32;
+/// A search for room gives up after meeting this many blocks that it may not evict.
+const MAX_SPARED: usize = 4;
 
 /// A bounded cache for any number of drives. Clones share it. The default one holds nothing.
 #[derive(Clone)]
@@ -77,6 +77,8 @@ type Key = (u64, u64);
 
 struct State {
     entries: BTreeMap<Key, Entry>,
+    /// The entries that were written, and that nobody has read.
+    unread: BTreeSet<Key>,
     frequencies: Frequencies,
     /// Where the next search for room begins. Searches go round the entries in the order of their keys.
     hand: Key,
@@ -87,7 +89,6 @@ struct Entry {
     block: Option<Arc<Block>>,
     shape: Shape,
     block_id: BlockId,
-    is_unread: bool,
 }
 
 /// Truncating a block, or extending it with zeros, changes this and leaves its address the same.
@@ -100,7 +101,7 @@ struct Shape {
 /// Describes one block of one version of a chunk.
 #[derive(Clone, Copy)]
 pub struct BlockInfo {
-    /// The address of its first stored byte. A hole has none, and is never cached.
+    /// The address of its last stored unit: versions that end differently can share the earlier ones. A hole has none, and is never cached.
     address: Option<u64>,
     shape: Shape,
     block_id: BlockId,
@@ -113,8 +114,9 @@ impl BlockInfo {
         let block_id = BlockId::of_blocks(chunk);
         let info = |start: u32| {
             let (end, number) = (range.end.min(start + BLOCK_BYTES), start / BLOCK_BYTES);
-            let mut extents = record.extents_in(start..end).peekable();
-            let address = extents.peek().map(|extent| extent.address);
+            let mut address = None;
+            let extents =
+                record.extents_in(start..end).inspect(|it| address = Some(it.run().end - UNIT_BYTES));
             let shape = Shape { length: end - start, stored_bytes: extents.map(|it| it.length).sum() };
             Self { address, shape, block_id: block_id(number), check: record.check(chunk, number) }
         };
@@ -128,7 +130,8 @@ impl Cache {
         let frequencies = Frequencies::new(capacity_bytes / BLOCK_BYTES as usize);
         Self(Arc::new(Shared {
             memory: Memory::new(capacity_bytes, catena_types::PageSize::of_this_machine()),
-            state: State { entries: BTreeMap::new(), frequencies, hand: (0, 0) }.into(),
+            state: State { entries: BTreeMap::new(), unread: BTreeSet::new(), frequencies, hand: (0, 0) }
+                .into(),
             loaded: Condvar::new(),
             drives: 0.into(),
             hit_bytes: 0.into(),
@@ -201,8 +204,8 @@ impl DriveCache {
             self.shared.hit_bytes.fetch_add(length_of(&infos[..found.len()]), Relaxed);
             return Lookup::Hit(found);
         }
-        let later = infos.iter().take(max_missing).skip(1);
-        let missing = &infos[..1 + later.take_while(|it| self.entry(&mut state, it).is_none()).count()];
+        let later = &infos[1..max_missing.clamp(1, infos.len())];
+        let missing = &infos[..1 + self.leading_absent(&state, later)];
         let frequency = state.min_frequency(missing).max(1);
         Lookup::Miss { blocks: missing.len(), fill: self.admit(&mut state, missing, frequency) }
     }
@@ -234,7 +237,8 @@ impl DriveCache {
         // An entry that is being loaded is pinned, so its address is not about to be reused.
         let is_loaded = |_: &Key, entry: &mut Entry| entry.block.is_some();
         let mut state = self.shared.state.lock();
-        let _freed_without_the_lock: Vec<_> = state.entries.extract_if(keys, is_loaded).collect();
+        let freed_without_the_lock: Vec<_> = state.entries.extract_if(keys, is_loaded).collect();
+        freed_without_the_lock.iter().for_each(|(key, _)| _ = state.unread.remove(key));
         drop(state);
     }
 
@@ -248,11 +252,23 @@ impl DriveCache {
 
     fn leading_blocks(&self, state: &mut State, infos: &[BlockInfo]) -> Vec<Arc<Block>> {
         let take = |info| {
-            let entry = self.entry(state, info)?;
-            entry.is_unread = false;
-            entry.block.clone()
+            let block = self.entry(state, info)?.block.clone()?;
+            state.unread.remove(&self.key(info)?);
+            Some(block)
         };
         infos.iter().map_while(take).collect()
+    }
+
+    /// Blocks that lie together on the drive cost one search of the map.
+    fn leading_absent(&self, state: &State, infos: &[BlockInfo]) -> usize {
+        let mut empty = (0, 0)..(0, 0);
+        let is_absent = |info: &&BlockInfo| {
+            let Some(key) = self.key(info).filter(|key| !empty.contains(key)) else { return true };
+            let next = state.entries.range(key..).next();
+            empty = key..next.map_or((u64::MAX, 0), |(&next, _)| next);
+            next.is_none_or(|(&next, entry)| next != key || entry.shape != info.shape)
+        };
+        infos.iter().take_while(is_absent).count()
     }
 
     /// Sets memory aside for the blocks, if there is free room or colder blocks can be evicted. A frequency of zero
@@ -263,7 +279,7 @@ impl DriveCache {
         let needed: usize = stored.clone().map(|(.., info)| footprint(info.shape.length as usize)).sum();
         let shortage = (memory.used_bytes() + needed).saturating_sub(memory.limit_bytes());
         let mut fill = Fill { shared: &self.shared, pending: Vec::new() };
-        if shortage > 0 && !state.evict(shortage, frequency, MIN_SEARCHED + 2 * infos.len()) {
+        if shortage > 0 && !state.evict(shortage, frequency) {
             return fill;
         }
         for (index, key, &BlockInfo { shape, block_id, check, .. }) in stored {
@@ -271,7 +287,8 @@ impl DriveCache {
                 continue;
             }
             let Some(block) = memory.allocate(shape.length as usize) else { break };
-            state.entries.insert(key, Entry { block: None, shape, block_id, is_unread: frequency == 0 });
+            state.entries.insert(key, Entry { block: None, shape, block_id });
+            _ = if frequency == 0 { state.unread.insert(key) } else { state.unread.remove(&key) };
             fill.pending.push(Pending { key, index, check, block, is_filled: false });
         }
         fill
@@ -290,28 +307,68 @@ impl State {
     }
 
     /// Frees `bytes` for blocks of this frequency, or evicts nothing and returns false.
-    fn evict(&mut self, mut bytes: usize, frequency: u8, max_searched: usize) -> bool {
+    fn evict(&mut self, bytes: usize, frequency: u8) -> bool {
         if frequency == 0 {
             return false;
         }
-        let mut victims = Vec::new();
-        let round = self.entries.range(self.hand..).chain(self.entries.range(..self.hand));
-        for (&key, entry) in round.take(max_searched) {
-            self.hand = (key.0, key.1 + 1);
-            let Some(block) = &entry.block else { continue };
-            let is_colder =
-                entry.is_unread || is_clearly_above(frequency, self.frequencies.estimate(entry.block_id));
-            // A block that is being sent would not give its memory back yet.
-            if is_colder && Arc::strong_count(block) == 1 {
-                victims.push(key);
-                bytes = bytes.saturating_sub(footprint(block.len()));
-            }
-            if bytes == 0 {
-                victims.iter().for_each(|key| drop(self.entries.remove(key)));
-                return true;
+        let mut victims = Victims { keys: Vec::new(), needed_bytes: bytes, spared: 0 };
+        for key in &self.unread {
+            victims.consider(*key, &self.entries[key], true);
+            if victims.is_decided() {
+                break;
             }
         }
-        false
+        if victims.needed_bytes > 0 && is_clearly_above(frequency, 0) {
+            victims.spared = 0;
+            self.find_colder(&mut victims, frequency);
+        }
+        for key in victims.keys.iter().filter(|_| victims.needed_bytes == 0) {
+            self.entries.remove(key);
+            self.unread.remove(key);
+        }
+        victims.needed_bytes == 0
+    }
+
+    /// Goes round the entries once at most. Neighbours are mostly read together, so it leaps past those of a spared block.
+    fn find_colder(&mut self, victims: &mut Victims, frequency: u8) {
+        let (start, leap) = (self.hand, victims.needed_bytes as u64 / 2);
+        for end in [(u64::MAX, 0), start] {
+            while self.hand < end
+                && let Some((&key, entry)) = self.entries.range(self.hand..end).next()
+            {
+                let is_colder = is_clearly_above(frequency, self.frequencies.estimate(entry.block_id));
+                let is_spared = !self.unread.contains(&key) && !victims.consider(key, entry, is_colder);
+                self.hand = (key.0, key.1 + 1 + if is_spared { leap } else { 0 });
+                if victims.is_decided() {
+                    return;
+                }
+            }
+            self.hand = (0, 0);
+        }
+    }
+}
+
+/// A search for blocks to evict.
+struct Victims {
+    keys: Vec<Key>,
+    needed_bytes: usize,
+    spared: usize,
+}
+
+impl Victims {
+    /// Returns whether the entry is taken.
+    fn consider(&mut self, key: Key, entry: &Entry, is_colder: bool) -> bool {
+        // A block that is being sent would not give its memory back yet.
+        let idle = entry.block.as_ref().filter(|block| is_colder && Arc::strong_count(block) == 1);
+        self.keys.extend(idle.map(|_| key));
+        self.needed_bytes = self.needed_bytes.saturating_sub(idle.map_or(0, |block| footprint(block.len())));
+        self.spared += usize::from(idle.is_none());
+        idle.is_some()
+    }
+
+    /// A search that is finding victims may go on for longer.
+    fn is_decided(&self) -> bool {
+        self.needed_bytes == 0 || self.spared >= MAX_SPARED + self.keys.len() / 8
     }
 }
 
@@ -369,6 +426,7 @@ impl Drop for Fill<'_> {
                     Some(block.into());
             } else {
                 state.entries.remove(&key);
+                state.unread.remove(&key);
             }
         }
         self.shared.loaded.notify_all();

@@ -29,6 +29,7 @@ pub const LOG_FILE: &str = "log";
 pub const LOG_MIRROR_FILE: &str = "log-mirror";
 pub const NEWEST_FILE: &str = "newest";
 const POSITIONS_FILE: &str = "positions";
+pub const NEXT_GROUPS_FILE: &str = "positions-next";
 pub const DATA_PREFIX: &str = "data-";
 const IDENTITY_FILE: &str = "identity";
 const FORMATTING_FILE: &str = "identity.new";
@@ -41,9 +42,10 @@ pub const SCRUB_FILE: &str = "scrub";
 pub const LOST_FILE: &str = "lost";
 pub const FORMAT_LEVEL_FILE: &str = "format-level";
 pub const VOLUMES_FILE: &str = "volumes";
+pub const SETTLED_FILE: &str = "settled";
 /// Small checksummed files beside the log and the index, each of which is replaced whole.
-const SIDECAR_FILES: [&str; 6] =
-    [CHAINS_FILE, LOST_FILE, LABEL_FILE, SCRUB_FILE, FORMAT_LEVEL_FILE, VOLUMES_FILE];
+const SIDECAR_FILES: [&str; 7] =
+    [CHAINS_FILE, LOST_FILE, LABEL_FILE, SCRUB_FILE, FORMAT_LEVEL_FILE, VOLUMES_FILE, SETTLED_FILE];
 const SYSTEM_DIRECTORIES: [&str; 3] = ["/", "/usr", "/var"];
 
 /// Which server uses a drive, and under which number. It makes the order of a server's drives irrelevant.
@@ -395,6 +397,7 @@ fn is_ours(name: &str) -> bool {
         LOG_MIRROR_FILE,
         NEWEST_FILE,
         POSITIONS_FILE,
+        NEXT_GROUPS_FILE,
     ]
     .contains(&name)
         || SIDECAR_FILES.contains(&name.strip_suffix(".new").unwrap_or(name))

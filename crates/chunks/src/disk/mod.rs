@@ -12,6 +12,7 @@
 pub(crate) mod data;
 pub(crate) mod directory;
 pub(crate) mod faults;
+mod next_groups;
 pub(crate) mod preallocate;
 pub(crate) mod runs;
 pub(crate) mod sector;

@@ -12,6 +12,7 @@
 mod backend;
 mod deferred;
 mod digests;
+mod page_cache_share;
 mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,7 @@ use std::ops::Bound;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use catena_types::{ChainId, ChunkId, ChunkState, InodeId, RangeDigest, Version};
+use catena_types::{ChainId, Checks, ChunkId, ChunkState, InodeId, RangeDigest, Version};
 use redb::{
     Database, DatabaseError, ReadTransaction, ReadableDatabase, ReadableTable, RepairSession, Table,
     TableDefinition, WriteTransaction,
@@ -97,6 +98,7 @@ impl Index {
     /// differs or is missing.
     pub fn verify(file: &DiskFile) -> Result<Arc<KnownPages>> {
         Self::prepare(file)?;
+        let _share = page_cache_share::PAGE_CACHE.take(file.stored_bytes()?.min(file.length()?));
         file.prefetch();
         // redb offers the check only as the first part of a repair, whose other parts would take twice as long again.
         let stop_when_verified = |repair: &mut RepairSession| {
@@ -213,6 +215,17 @@ impl Index {
             self.transact(Summary { volume_bytes: Some(totals), ..summary }, |_, _, _| Ok(()))?;
         }
         Ok(self.summary()?.volume_bytes.unwrap_or_default())
+    }
+
+    /// Whether some committed block has only a CRC. It reads every record if none has.
+    pub fn has_bare_crcs(&self) -> Result<bool> {
+        for row in self.tree.begin_read()?.open_table(COMMITTED)?.iter()? {
+            let record = decode_row(row?.1.value())?;
+            if matches!(&record.checks, Checks::Crc(crcs) if crcs.len() > record.half_hashes.len()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     #[cfg(test)]

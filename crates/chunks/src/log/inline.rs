@@ -9,17 +9,25 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::disk::runs::{Run, length, merge};
+use crate::disk::runs::{Run, UNIT_BYTES, length, merge};
 use crate::record::{Change, Entry, Key};
 
 /// Past this, writing the bytes twice and checkpointing more often cost more than a sync.
 pub const MAX_BYTES: usize = 32 << 10;
 
-/// A copy of bytes that were written at an address of the data files.
+/// A copy of bytes that were written at an address of the data files. The log may leave out the zeros that end its last unit.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub address: u64,
     pub bytes: bytes::Bytes,
+}
+
+impl Piece {
+    pub fn padded(self) -> Self {
+        let mut bytes = Vec::from(self.bytes);
+        bytes.resize(bytes.len().next_multiple_of(UNIT_BYTES as usize), 0);
+        Self { bytes: bytes.into(), ..self }
+    }
 }
 
 /// How a batch makes the preceding writes to the data files durable.
@@ -49,12 +57,15 @@ impl PendingInline {
     }
 
     /// Records a write to the data files. Call it only after the write has returned.
-    pub fn add(&mut self, runs: &[Run], mut bytes: &[u8]) {
+    pub fn add(&mut self, runs: &[Run], mut bytes: &[u8], may_omit_zeros: bool) {
         self.bytes = self.bytes.saturating_add(bytes.len());
         if self.bytes <= self.limit_bytes {
             for run in runs {
                 let piece = bytes.split_off(..length(run) as usize).expect("the runs add up to the bytes");
-                self.pieces.push(Piece { address: run.start, bytes: piece.to_vec().into() });
+                let max_zeros = if may_omit_zeros { UNIT_BYTES as usize - 1 } else { 0 };
+                let zeros = piece.iter().rev().take(max_zeros).take_while(|&&byte| byte == 0).count();
+                let bytes = piece[..piece.len() - zeros].to_vec().into();
+                self.pieces.push(Piece { address: run.start, bytes });
             }
         }
     }

@@ -240,7 +240,7 @@ impl Log {
         while let Some((at, batch)) = self.next_batch(&rings, end)? {
             match batch.data {
                 BatchData::InDataFiles => pieces.clear(),
-                BatchData::Inline(more) => pieces.extend(more),
+                BatchData::Inline(more) => pieces.extend(more.into_iter().map(Piece::padded)),
             }
             changes.extend(batch.changes);
             end = Position { batches: end.batches + 1, pages: at.pages + batch.pages };

@@ -412,3 +412,16 @@ fn each_volumes_bytes_are_kept_across_a_restart_and_counted_for_an_index_that_la
     drive.discard(CHAIN).unwrap();
     assert_eq!(drive.volume_bytes(), []);
 }
+
+#[test]
+fn empty_versions_are_staged_durably_in_one_batch_of_the_log() {
+    let directory = scratch();
+    let drive = open(directory.path()).unwrap();
+    let empty =
+        |(index, number)| (drive.reserve(CHAIN, chunk(index), Patch::EMPTY).unwrap(), state(number, 0));
+    let before = drive.commit_sequence();
+    drive.stage_empty((0..20).map(|index| empty((index, index + 1))).collect()).unwrap();
+    assert_eq!((drive.commit_sequence(), drive.staged().len()), (before + 1, 20));
+    drive.stage_empty([(0, 21), (0, 22)].map(empty).into()).unwrap();
+    assert_eq!(drive.staged()[0].2.version, version(22));
+}

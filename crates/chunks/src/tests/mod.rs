@@ -16,6 +16,8 @@ mod planted;
 mod power;
 mod same_checksums;
 mod scale;
+#[cfg(debug_assertions)]
+mod small_appends;
 
 use std::cell::Cell;
 use std::path::Path;

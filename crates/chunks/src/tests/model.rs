@@ -179,14 +179,16 @@ impl Workload {
     }
 
     fn stage(&mut self, drive: &Drive, key: Key, committed: Option<Copy>) -> Result<()> {
-        let kind = self.random.random_range(0..10);
+        let kind = self.random.random_range(0..14);
+        let length = committed.as_ref().map_or(0, |it| it.state.length);
         let patch = match kind {
             0 => Patch::EMPTY,
             1 => Patch::replace(self.position()),
             2 | 3 => Patch { keep: self.position(), offset: self.position(), length: 0 },
             4 => Patch { keep: self.position(), offset: self.position(), length: self.position() },
             5 | 6 => Patch::overwrite(self.position(), self.position() / 8),
-            _ => Patch::overwrite(self.position(), self.position()),
+            7..10 => Patch::overwrite(self.position(), self.position()),
+            _ => Patch::overwrite(length, self.position() / 16),
         };
         let payload = payload(self.sequence, patch.offset, patch.length);
         let mut bytes = committed.as_ref().map(|copy| copy.bytes.to_vec()).unwrap_or_default();

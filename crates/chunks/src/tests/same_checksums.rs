@@ -117,6 +117,27 @@ fn a_block_that_a_repair_has_left_in_place_is_good_only_once_its_own_bytes_are_b
 }
 
 #[test]
+fn a_joiners_block_that_may_be_of_a_dropped_write_is_kept_and_never_served() {
+    let directory = scratch();
+    let drive = open_with(directory.path(), CheckKind::Crc);
+    let place = |pinned: &Pinned| Vec::from_iter(pinned.record.extents_in(LOST..LOST + BLOCK_BYTES));
+    let held = store(&drive, 2, Patch::replace(LENGTH));
+    let wanted = catena_types::Check::Crc { crc: held.check(0).crc().unwrap(), half_hash: 0 };
+    let mut bytes = sealed(1, 0, LENGTH).bytes().to_vec();
+    wanted.fill_lost(&mut bytes[LOST as usize..][..BLOCK_BYTES as usize]);
+    let lost_blocks = vec![(LOST / BLOCK_BYTES, wanted)];
+    let copy = PartialCopy { payload: Payload::checksummed(0, bytes.into()), lost_blocks };
+    let later = ChunkState {
+        version: Version { chain: ChainVersion(2), sequence: 1 },
+        overwrites: vec![catena_types::Overwrite { base: version(1), range: 0..1 }],
+        ..state(0, LENGTH)
+    };
+    drive.install_with_losses(CHAIN, chunk(0), later, &copy).unwrap();
+    assert_eq!(bad_blocks(&committed(&drive)), [LOST]);
+    assert_eq!(place(&committed(&drive)), place(&held));
+}
+
+#[test]
 fn the_first_releases_skip_the_hashes_and_their_records_allow_any_bytes() {
     let directory = scratch();
     let drive = open_with(directory.path(), CheckKind::Crc);

@@ -5,10 +5,11 @@
 use std::time::Duration;
 
 use catena_chunk_client::{Arbiter, Relay};
+use catena_os::thread;
 use catena_types::Era;
 use catena_wire::meta::{self, DoubtQuery, RelayedWrite, Reply, Request, Verdict, VolumeId};
-use catena_wire::runtime;
 use catena_wire::storage::{Response, Route};
+use catena_wire::task;
 use rustix::io::Errno;
 
 use super::{ChunkIo, StoredChunk};
@@ -77,7 +78,7 @@ impl ChunkIo {
                 }
                 Some(Ok(_)) => return Err(Error::unexpected_reply()),
                 Some(Err(error)) => return Err(error.into()),
-                None => std::thread::sleep(READ_RETRY_PAUSE),
+                None => thread::sleep(READ_RETRY_PAUSE),
             }
         }
     }
@@ -97,8 +98,8 @@ impl ChunkIo {
         });
         // The caller's `is_wanted` may block, so it runs outside the runtime.
         while is_wanted() {
-            let step = async { tokio::time::timeout(interrupt::POLL_INTERVAL, &mut exchange).await };
-            if let Ok(response) = runtime().block_on(step) {
+            let step = async { task::timeout(interrupt::POLL_INTERVAL, &mut exchange).await };
+            if let Ok(response) = task::block_on(step) {
                 return response;
             }
         }

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use catena_os::{Condvar, Mutex, MutexGuard};
 use catena_types::Buffer;
-use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::{Result, interrupt};
 

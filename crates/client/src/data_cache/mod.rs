@@ -23,9 +23,9 @@ mod tests;
 use std::ops::Range;
 use std::sync::Arc;
 
+use catena_os::Mutex;
 use catena_types::{Buffer, Moment};
 use catena_wire::ThreadPool;
-use parking_lot::Mutex;
 
 use self::pattern::{FilePattern, HostPattern, Read};
 use self::plan::{Plan, Planner};

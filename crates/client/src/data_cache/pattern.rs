@@ -9,10 +9,11 @@
 //! Reads that go backwards, or forwards with wide gaps, make no run. If they keep a constant *stride*, one more is
 //! fetched ahead for every five that have kept it.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use catena_os::collections::HashMap;
 use catena_types::{BLOCK_BYTES, Moment};
 
 use super::{CachedRead, ReadKind};

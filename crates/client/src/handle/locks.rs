@@ -7,11 +7,11 @@
 //! all of the owner's ranges except those of other handles. If such an unlock was sent between a lock request and its
 //! reply, the lock is requested again.
 
-use std::collections::HashMap;
 use std::ops::RangeInclusive;
-use std::thread::ThreadId;
 use std::time::Duration;
 
+use catena_os::collections::HashMap;
+use catena_os::thread::ThreadId;
 use catena_types::Moment;
 use catena_wire::meta::{self, LockKind};
 

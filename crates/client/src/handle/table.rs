@@ -1,22 +1,24 @@
 //! The table of open handles.
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
+use catena_os::collections::HashMap;
+use catena_os::{Mutex, RwLock};
 use catena_recovery::RecoveryTable;
 use catena_types::InodeId;
 use catena_wire::meta::{Kind, Serial};
-use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use super::cursor::{DirectoryCursor, DirectoryEntry};
 use super::errors::ErrorCounts;
 use super::{Handle, OpenOptions};
+use crate::execution::Build;
 use crate::inode::{Guard, Inode, State};
 use crate::recovery::{
-    Saved, SavedAppender, SavedError, SavedExecutor, SavedFollower, SavedHandle, SavedHandleLimit,
-    SavedKnownLoss, SavedOpen, warn_if_unsaved,
+    Saved, SavedAppender, SavedBuild, SavedError, SavedExecutor, SavedFollower, SavedHandle,
+    SavedHandleLimit, SavedKnownLoss, SavedOpen, warn_if_unsaved,
 };
 use crate::{Error, Result};
 
@@ -39,6 +41,7 @@ pub(crate) struct OpenFile {
     appender: Mutex<Option<Saved<SavedAppender>>>,
     follower: Mutex<Option<Saved<SavedFollower>>>,
     executor: Mutex<Option<Saved<SavedExecutor>>>,
+    build: Mutex<Option<Saved<SavedBuild>>>,
     request: Mutex<Option<Saved<SavedOpen>>>,
     is_closing: AtomicBool,
     /// While it had no lock, it has looked for other users of the file, and may have found some. Its program will not rebuild the file.
@@ -65,6 +68,7 @@ impl OpenFile {
             appender: Mutex::default(),
             follower: Mutex::default(),
             executor: Mutex::default(),
+            build: Mutex::default(),
             request: Mutex::default(),
             is_closing: AtomicBool::new(false),
             may_have_met_users: AtomicBool::new(is_inherited),
@@ -87,6 +91,11 @@ impl OpenFile {
     /// Whether the handle [follows](crate::following) its file's size.
     pub fn is_follower(&self) -> bool {
         self.follower.lock().is_some()
+    }
+
+    /// Returns whether the handle executed its file without a claim until now.
+    pub fn take_build(&self) -> bool {
+        self.build.lock().take().is_some()
     }
 
     /// Returns whether the handle [executed](crate::execution) its file until now.
@@ -316,6 +325,17 @@ impl HandleTable {
 
     pub fn record_executor(&self, file: &OpenFile) -> Result<()> {
         Saved::set(&mut file.executor.lock(), &self.recovery, SavedExecutor(file.handle.0))
+    }
+
+    pub fn record_build(&self, file: &OpenFile, build: Build) -> Result<()> {
+        Saved::set(&mut file.build.lock(), &self.recovery, SavedBuild { handle: file.handle.0, build })
+    }
+
+    pub fn restore_build(&self, saved: Saved<SavedBuild>) {
+        if let Ok(file) = self.get(Handle(saved.handle)) {
+            file.inode.state.lock().execution.add_unclaimed(saved.build);
+            *file.build.lock() = Some(saved);
+        }
     }
 
     pub fn restore_executor(&self, saved: Saved<SavedExecutor>) {

@@ -6,9 +6,10 @@
 //! client can.
 
 use std::collections::VecDeque;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use catena_os::collections::Hashing;
 use catena_wire::meta::{Created, MAX_NAME_BYTES, VolumeId};
 
 use crate::inode::Inode;
@@ -21,7 +22,7 @@ const FILTER_BITS: usize = 1 << 19;
 pub(crate) struct NameFilters {
     /// The most recently used is last.
     directories: VecDeque<NameFilter>,
-    hasher: RandomState,
+    hasher: Hashing,
 }
 
 struct NameFilter {

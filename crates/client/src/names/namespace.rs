@@ -474,7 +474,6 @@ impl Core {
         let outcomes = Vec::from_iter(failed.chunks(meta::MAX_PAGE_ITEMS).map(check));
         outcomes
             .into_iter()
-            .filter(|outcome| !outcome.as_ref().is_err_and(Error::is_unsupported))
             .try_for_each(|outcome| outcome.map(drop))
             .inspect_err(|_| log_losses_below(directory))
     }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use catena_types::InodeId;
-use catena_wire::meta::{Operation, Reply, Requester, Schedule, ScheduleInfo, SnapshotInfo, VolumeId, Want};
+use catena_wire::meta::{
+    Omission, Operation, Reply, Requester, Schedule, ScheduleInfo, SnapshotInfo, VolumeId, Want,
+};
 
 use crate::client::Core;
 use crate::{Client, Error, Result};
@@ -27,7 +29,8 @@ impl Client {
     }
 
     /// Takes a snapshot of the tree below `directory`, which then appears as `.snapshots/NAME` there. It holds every
-    /// write that has returned on any host, synced or not. `by` must be the directory's owner, or root.
+    /// write that has returned on any host, synced or not, unless [`Self::list_omissions`] names the file. `by` must be the
+    /// directory's owner, or root.
     pub fn create_snapshot(&self, by: Requester, directory: InodeId, name: &[u8]) -> Result<()> {
         let operation = Operation::CreateSnapshot { directory, name: name.to_vec(), requester: by };
         self.core.session(VolumeId::of(directory))?.call(operation).map(drop)
@@ -46,6 +49,26 @@ impl Client {
             Reply::Snapshots(snapshots) => Ok(snapshots),
             _ => Err(Error::unexpected_reply()),
         }
+    }
+
+    /// The first of a snapshot's [incomplete files](SnapshotInfo::incomplete_files). `by` must be the directory's owner, or root.
+    pub fn list_omissions(&self, by: Requester, directory: InodeId, name: &[u8]) -> Result<Vec<Omission>> {
+        let operation = Operation::ListOmissions { directory, name: name.to_vec(), requester: by };
+        match self.core.session(VolumeId::of(directory))?.call(operation) {
+            Ok(Reply::Omissions(files)) => Ok(files),
+            Ok(_) => Err(Error::unexpected_reply()),
+            // A leader of the previous release records none.
+            Err(error) if error.is_unsupported() => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Fails with `EIO`, and names the files, if the snapshot is incomplete.
+    pub fn check_snapshot(&self, by: Requester, directory: InodeId, name: &[u8]) -> Result<()> {
+        let files = self.list_omissions(by, directory, name)?;
+        let paths = Vec::from_iter(files.iter().map(|file| String::from_utf8_lossy(&file.path)));
+        let reason = || Error::io(format!("the snapshot was taken, but lacks dropped writes to {paths:?}"));
+        if paths.is_empty() { Ok(()) } else { Err(reason()) }
     }
 
     /// Adds or changes the directory's schedule for one interval, or removes it if it keeps no snapshots. `by` must be the

@@ -7,12 +7,12 @@
 //! A restore of the metadata can undo a snapshot, after which its chunks may change. So the pages are used only while
 //! the session is valid, and only until it next joins a leader.
 
-use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use catena_os::collections::HashMap;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, InodeInfo, MAX_NAME_BYTES, Operation, PagedView, Reply, Serial, ViewPage};
 

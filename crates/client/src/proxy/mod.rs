@@ -58,7 +58,8 @@ impl Reader for Client {
     }
 
     fn getattr(&self, inode: InodeId) -> Result<Attributes> {
-        self.getattr(inode)
+        let found = self.getattr(inode)?;
+        self.await_followers(inode, found.size).map(|()| found)
     }
 
     fn readlink(&self, inode: InodeId) -> Result<Vec<u8>> {

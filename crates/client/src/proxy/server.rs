@@ -132,7 +132,7 @@ impl Connection {
         let client = &self.proxy.client.clone()?;
         Ok(match request {
             Request::Lookup { parent, name } => describe(client.lookup(parent, &name)?),
-            Request::Getattr(inode) => describe(client.getattr(inode)?),
+            Request::Getattr(inode) => describe(Reader::getattr(client, inode)?),
             Request::Readlink(inode) => Reply::Bytes(client.readlink(inode)?.into()),
             Request::List(directory) => Reply::Names(client.list(directory)?),
             Request::Open(file) => self.open(client, file).map(|_| Reply::Done)?,

@@ -1,15 +1,18 @@
 //! The threads that drop a file's [pages](super::pages) from the cache above this client.
 
-use catena_types::InodeId;
-use catena_wire::ThreadPool;
-use parking_lot::{Condvar, Mutex};
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use crate::{Result, interrupt};
+use catena_os::collections::HashMap;
+use catena_os::{Condvar, Mutex};
+use catena_types::{InodeId, Moment};
+use catena_wire::ThreadPool;
+
+use crate::{Result, StalledPages, interrupt};
 
 const THREADS: usize = 16;
 /// Pages must go before their lease ends, even if the system refuses to start a thread.
@@ -31,7 +34,7 @@ pub(crate) struct Invalidator {
     pool: Arc<ThreadPool>,
 }
 
-type DropOtherPages = dyn Fn(InodeId, Range<u64>) + Send + Sync;
+type DropOtherPages = dyn Fn(InodeId, Range<u64>, StalledPages) -> bool + Send + Sync;
 
 /// The drops of one file that have not finished.
 #[derive(Default)]
@@ -41,6 +44,8 @@ struct Drops {
     is_queued: bool,
     /// The pages have outlived their lease.
     is_stale: bool,
+    /// When their session was found to be running out, until that has been [reported](Invalidator::take_overdue).
+    expired_at: Option<Moment>,
 }
 
 impl Default for Invalidator {
@@ -93,6 +98,23 @@ impl Invalidator {
         self.unfinished.lock().entry(inode).and_modify(|drops| drops.is_stale = true);
     }
 
+    /// Call once the file's drop has begun, if its session is running out.
+    pub fn mark_expired(&self, inode: InodeId) {
+        self.unfinished
+            .lock()
+            .entry(inode)
+            .and_modify(|drops| _ = drops.expired_at.get_or_insert_with(Moment::now));
+    }
+
+    /// See [`crate::Client::take_overdue_pages`].
+    pub fn take_overdue(&self, limit: Duration) -> Vec<InodeId> {
+        let (mut unfinished, now) = (self.unfinished.lock(), Moment::now());
+        let take = |(&inode, drops): (&InodeId, &mut Drops)| {
+            drops.expired_at.take_if(|at| now >= *at + limit).and(Some(inode))
+        };
+        unfinished.iter_mut().filter_map(take).collect()
+    }
+
     /// One round of an interruptible wait for the file's drops. The caller tests its condition again.
     pub fn wait_for_drop(&self, inode: InodeId) -> Result<()> {
         let mut unfinished = self.unfinished.lock();
@@ -117,7 +139,7 @@ impl Invalidator {
 
     fn run(&self, inode: InodeId) {
         if self.awaits_callback.load(SeqCst) {
-            self.callback.wait();
+            catena_os::wait_until_set(&self.callback);
         }
         self.unfinished.lock().entry(inode).and_modify(|drops| drops.is_queued = false);
         self.callback.get().inspect(|callback| callback(inode));

@@ -40,7 +40,7 @@ const MAX_SHARED_ATTEMPTS: u32 = 2;
 type Map = Vec<(Piece, Option<StoredChunk>)>;
 
 impl Client {
-    /// Returns the number of bytes read, which is short only at the end of the file.
+    /// Returns the number of bytes read, which is short only at the end of the file. Every host can read them afterwards.
     pub fn read(&self, handle: Handle, offset: u64, into: &mut [u8]) -> Result<usize> {
         let (core, file) = (&self.core, self.core.handles.get(handle)?);
         let range = offset..offset.saturating_add(into.len() as u64);
@@ -63,10 +63,14 @@ impl Client {
         if let Some(copy) = copy {
             into[..filled].copy_from_slice(&copy[..filled]);
         }
+        if filled > 0 {
+            self.await_followers(file.inode.id, offset + filled as u64).map_err(Error::for_open_file)?;
+        }
         Ok(filled)
     }
 
-    /// As [`Self::read`], but returns references to the bytes, in consecutive parts. That saves copying cached bytes.
+    /// As [`Self::read`], but returns references to the bytes, in consecutive parts. That saves copying cached bytes. The caller
+    /// must [wait for the followers](Self::await_followers) itself.
     pub fn read_parts(
         &self,
         handle: Handle,

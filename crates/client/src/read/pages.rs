@@ -15,13 +15,15 @@
 //! - A [truncate](crate::write::truncates), which holds write-backs up, does not need the lease to go back.
 //!
 //! A lease can also be lost: it runs out, or meta revokes it. The pages are then *stale* until a drop in the background
-//! has finished.
+//! has finished. The cache must keep programs from them if that drop is [overdue](Client::take_overdue_pages).
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use catena_os::thread;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{LeaseMode, Timestamp, Unsynced, Want};
 use rustix::io::Errno;
@@ -42,11 +44,23 @@ const OWNERSHIP_RETRY_PAUSE: Duration = Duration::from_secs(5);
 const TURN: Duration = Duration::from_millis(25);
 /// How long a program is given to use a page that has just been read, and to ask for the next.
 const PAUSE: Duration = Duration::from_millis(2);
+/// The same for a program that has had to ask for a page again, and is waiting for a core.
+const MAX_WAIT_FOR_USE: Duration = Duration::from_secs(1);
+const MAX_RECENT_READS: usize = 64;
 /// A drop may be waiting for a place in the kernel's queue, which waiting page reads can fill. So a read that has waited this
 /// long for a drop is served under the lease that is still held, and the drop is repeated.
 const MAX_WAIT_FOR_DROP: Duration = Duration::from_secs(20);
 /// The longest that a lease waits for a page read's second attempt. It doubles with each further attempt.
 const FIRST_MAX_AWAITED: Duration = Duration::from_secs(4);
+
+/// What a drop does about modified pages that the kernel does not write back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StalledPages {
+    /// It stops at the first.
+    Await,
+    /// It keeps programs from using them, which is costly, and drops the rest.
+    GoAround,
+}
 
 /// What this client knows of one file's pages.
 #[derive(Default)]
@@ -64,6 +78,10 @@ pub(crate) struct Pages {
     last_read: Moment,
     /// Until then the pages are not dropped under a read in progress.
     readers_awaited_until: Moment,
+    /// The threads and offsets of the latest reads.
+    recent_reads: VecDeque<(u32, u64)>,
+    /// See [`PageLease::record_user`].
+    users: Vec<Box<dyn FnMut() -> bool + Send>>,
     /// The threads that are giving up the lease mode, and the time from which they admit no more page reads.
     leavers: u32,
     closes_at: Option<Moment>,
@@ -105,8 +123,11 @@ impl Client {
     }
 
     /// Has `drop_others` called while the write-back of a range is left unanswered, and all other write-backs are answered. It
-    /// must drop the pages outside that range, and give up if that stalls.
-    pub fn on_held_write_back(&self, drop_others: impl Fn(InodeId, Range<u64>) + Send + Sync + 'static) {
+    /// must drop the pages outside that range, and return false if that stalls.
+    pub fn on_held_write_back(
+        &self,
+        drop_others: impl Fn(InodeId, Range<u64>, StalledPages) -> bool + Send + Sync + 'static,
+    ) {
         self.core.inodes.invalidator.drop_other_pages.get_or_init(|| Box::new(drop_others));
     }
 
@@ -142,6 +163,16 @@ impl Client {
     pub fn has_current_pages(&self, inode: InodeId) -> bool {
         let is_valid = self.core.inodes.get(inode).is_some_and(|inode| inode.session.is_valid());
         is_valid && !self.core.inodes.invalidator.is_stale(inode)
+    }
+
+    /// Whether pages that have outlived their lease are still being dropped.
+    pub fn has_stale_pages(&self, inode: InodeId) -> bool {
+        self.core.inodes.invalidator.is_stale(inode)
+    }
+
+    /// The files whose drop began because their session was running out, and has lasted for `limit`. Each drop is returned once.
+    pub fn take_overdue_pages(&self, limit: Duration) -> Vec<InodeId> {
+        self.core.inodes.invalidator.take_overdue(limit)
     }
 
     /// If not, the file's lease could go back without a drop.
@@ -197,6 +228,10 @@ impl PageLease {
         }
         self.file.check_reads(state)?;
         core.lease_for_pages(inode, state).map_err(Error::for_open_file)?;
+        while state.has_outdated_program() {
+            core.await_outdated_programs(state)?;
+            core.lease_for_pages(inode, state).map_err(Error::for_open_file)?;
+        }
         core.check_mapping(state)?;
         state.record_mapped();
         if !state.may_have_stores() {
@@ -219,6 +254,23 @@ impl PageLease {
         let holds = is_undropped && self.file.inode.session.allows_pages();
         pages.are_all_pending &= !holds;
         holds
+    }
+
+    /// Says which thread has asked for the pages at `offset`. If they are dropped before it runs, it asks again, and could do so
+    /// for ever. So after a repeated read the next drop waits while `is_waiting_for_core`.
+    pub fn record_user(
+        &self,
+        thread: u32,
+        offset: u64,
+        is_waiting_for_core: impl FnMut() -> bool + Send + 'static,
+    ) {
+        let pages = &mut self.file.inode.state.lock().pages;
+        if pages.drops > 0 && !pages.recent_reads.contains(&(thread, offset)) {
+            pages.recent_reads.truncate(MAX_RECENT_READS - 1);
+            pages.recent_reads.push_front((thread, offset));
+        } else if pages.drops > 0 && pages.users.len() < MAX_RECENT_READS {
+            pages.users.push(Box::new(is_waiting_for_core));
+        }
     }
 }
 
@@ -265,6 +317,7 @@ impl State {
     pub fn drop_pages(&mut self, is_stale: bool) {
         if std::mem::take(&mut self.pages.may_exist) {
             self.pages.drops += 1;
+            self.pages.users.clear();
             self.invalidator.drop_pages(self.id, is_stale);
         } else if is_stale && !self.is_directory() {
             self.invalidator.mark_stale(self.id);
@@ -416,8 +469,16 @@ fn end_page_reads(state: &mut Guard<'_>) -> Result<()> {
     };
     while is_in_use(&state.pages) {
         interrupt::check()?;
-        Guard::unlocked(state, || std::thread::sleep(PAUSE / 2));
+        Guard::unlocked(state, || thread::sleep(PAUSE / 2));
     }
     state.pages.closes_at = Some(Moment::ZERO);
+    let mut users = std::mem::take(&mut state.pages.users);
+    while !users.is_empty() && Moment::now() < began + MAX_WAIT_FOR_USE {
+        interrupt::check()?;
+        Guard::unlocked(state, || {
+            users.retain_mut(|is_waiting_for_core| is_waiting_for_core());
+            thread::sleep(if users.is_empty() { Duration::ZERO } else { PAUSE / 2 });
+        });
+    }
     Ok(())
 }

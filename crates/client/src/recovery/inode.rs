@@ -5,8 +5,8 @@
 //! therefore leaves the mark, and costs at most a needless error after a crash.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
 
+use catena_os::collections::{HashMap, HashSet};
 use catena_recovery::RecoveryTable;
 
 use super::records::{Saved, SavedError, SavedFile, SavedLock, SavedMapping, SavedSharer, warn_if_unsaved};
@@ -26,7 +26,7 @@ pub(crate) struct InodeRecords {
 
 impl InodeRecords {
     pub fn new(table: RecoveryTable) -> Self {
-        Self { table, file: None, locks: HashMap::new(), sharers: HashMap::new(), mapping: None }
+        Self { table, file: None, locks: HashMap::default(), sharers: HashMap::default(), mapping: None }
     }
 
     fn is_marked(&self) -> bool {

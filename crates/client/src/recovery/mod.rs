@@ -12,6 +12,7 @@
 //! | [`SavedAppender`] | Claims the file as an appender. |
 //! | [`SavedFollower`] | Goes on following the size of that handle's file. |
 //! | [`SavedExecutor`] | Goes on keeping writers from that running program. |
+//! | [`SavedBuild`] | Goes on keeping another build's pages from that running program. |
 //! | [`SavedKnownLoss`] | Has that handle report the dropped writes that other handles have reported since. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedMapping`] | Reports the file's dropped stores at its users' unlocks. |
@@ -109,6 +110,7 @@ impl Core {
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_follower(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_known_loss(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_executor(saved));
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_build(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_open(saved));
         self.restore_locks()?;
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.restore_mapping(saved));

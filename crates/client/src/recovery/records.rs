@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::execution::Build;
 use crate::handle::errors::ErrorCounts;
 use crate::{Error, Result};
 
@@ -66,6 +67,13 @@ pub(crate) struct SavedFollower(pub u64);
 /// The handle with this number [executes](crate::execution) its file.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SavedExecutor(pub u64);
+
+/// A handle that executes its file without a claim, and what the file was when it began.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedBuild {
+    pub handle: u64,
+    pub build: Build,
+}
 
 /// The latest loss of any host's writes that a handle need not report. A handle without this record reports every loss.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -212,6 +220,10 @@ impl Value for SavedFollower {
 
 impl Value for SavedKnownLoss {
     const KIND: Kind = Kind(13);
+}
+
+impl Value for SavedBuild {
+    const KIND: Kind = Kind(110);
 }
 
 impl Value for SavedExecutor {

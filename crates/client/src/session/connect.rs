@@ -1,10 +1,11 @@
 //! The first contact with a cluster. A wrong address looks like an outage, so this wait, unlike the client's others,
 //! has a timeout.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use catena_os::{clock, thread};
 use catena_wire::manager::{Manager, Request, Response};
-use catena_wire::{Backoff, LeaderClient, runtime};
+use catena_wire::{Backoff, LeaderClient, task};
 
 use crate::{Error, Result, interrupt};
 
@@ -14,10 +15,10 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_
 
 /// Returns once the root volume has a leader, which it can have only after the cluster has formed.
 pub(crate) fn await_service(managers: &LeaderClient<Manager>, limit: Duration) -> Result<()> {
-    let (began, mut backoff) = (Instant::now(), BACKOFF);
+    let (began, mut backoff) = (clock::now(), BACKOFF);
     loop {
-        let round = managers.round(&Request::Metas, ATTEMPT_TIMEOUT, Instant::now() + ATTEMPT_TIMEOUT);
-        let obstacle = match runtime().block_on(round) {
+        let round = managers.round(&Request::Metas, ATTEMPT_TIMEOUT, clock::now() + ATTEMPT_TIMEOUT);
+        let obstacle = match task::block_on(round) {
             Ok(Response::Metas(metas))
                 if metas.iter().any(|meta| meta.volume == 0 && meta.term.is_some()) =>
             {
@@ -27,10 +28,10 @@ pub(crate) fn await_service(managers: &LeaderClient<Manager>, limit: Duration) -
             Err(error) if error.is_permanent() => return Err(Error::io(error.to_string())),
             Err(error) => format!("{error}; {}", catena_wire::manager::CHECK_ADDRESSES),
         };
-        if began.elapsed() >= limit {
+        if clock::since(began) >= limit {
             return Err(Error::timed_out(format!("gave up after {} s: {obstacle}", limit.as_secs())));
         }
         interrupt::check()?;
-        std::thread::sleep(backoff.next_pause());
+        thread::sleep(backoff.next_pause());
     }
 }

@@ -6,13 +6,13 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use catena_os::{Mutex, clock};
 use catena_types::Moment;
 use catena_wire::LeaderClient;
 use catena_wire::manager::{Manager, MetaServer, Request, Response};
 use catena_wire::meta::{Meta, VolumeId};
-use parking_lot::Mutex;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const REMEMBERED_FOR: Duration = Duration::from_secs(300);
@@ -37,7 +37,7 @@ impl Discovery {
 
     /// Changes nothing unless a manager answers.
     pub async fn refresh(&self, managers: &LeaderClient<Manager>) {
-        let answer = managers.round(&Request::Metas, CALL_TIMEOUT, Instant::now() + CALL_TIMEOUT).await;
+        let answer = managers.round(&Request::Metas, CALL_TIMEOUT, clock::now() + CALL_TIMEOUT).await;
         let Ok(Response::Metas(listed)) = answer else { return };
         let addresses = self.known.lock().update(&listed, &self.servers[0].connected(), Moment::now());
         for servers in &self.servers {

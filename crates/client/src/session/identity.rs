@@ -67,7 +67,7 @@ impl Identity {
     /// Chooses a new client ID, as is needed once meta has ended the session.
     pub fn renew(&mut self) -> ClientId {
         self.client =
-            ClientId(rand::random::<u64>() & !MOUNT_BIT | if self.is_mount { MOUNT_BIT } else { 0 });
+            ClientId(catena_os::random::<u64>() & !MOUNT_BIT | if self.is_mount { MOUNT_BIT } else { 0 });
         self.save();
         self.client
     }

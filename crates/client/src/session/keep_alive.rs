@@ -3,14 +3,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use catena_os::{clock, thread};
 use catena_types::{ClientId, Epoch, Era, FormatLevel, Moment};
 use catena_wire::manager::Manager;
 use catena_wire::meta::{
     self, Claim, Join, Meta, Notice, PendingAppend, Poll, Reply, Request, Serial, VolumeId,
 };
-use catena_wire::{Endpoint, LeaderClient, runtime};
+use catena_wire::{Endpoint, LeaderClient, task};
 
 use super::discovery::Discovery;
 use super::{Joined, Link, Session};
@@ -95,7 +96,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
 
     pub fn run(mut self) {
         let (servers, managers) = (self.servers.clone(), self.managers.clone());
-        let check_ins = runtime().spawn(async move { servers.check_in_for_ever(&managers).await });
+        let check_ins = task::spawn(async move { servers.check_in_for_ever(&managers).await });
         let mut step = Step::Join(None);
         while self.session.check_alive().is_ok() {
             // The upgrade was finalised while this client was frozen or cut off. It might misread the new formats.
@@ -135,7 +136,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             }
             _ => {
                 self.discovered = Moment::ZERO;
-                std::thread::sleep(super::RETRY_PAUSE);
+                thread::sleep(super::RETRY_PAUSE);
                 step
             }
         }
@@ -150,9 +151,9 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         let (discovery, managers) = (self.discovery.clone(), self.managers.clone());
         let search = async move { discovery.refresh(&managers).await };
         if self.servers.addresses().is_empty() {
-            return runtime().block_on(search);
+            return task::block_on(search);
         }
-        runtime().spawn(search);
+        task::spawn(search);
     }
 
     fn join(&mut self, floor: Option<Serial>) -> Result<Step, meta::Error> {
@@ -172,6 +173,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         if floor.is_none() {
             self.session.floor.store(joined.join_serial.0, Ordering::Release);
         }
+        self.session.rollbacks.may_have_lost_files.store(joined.may_have_lost_files, Ordering::Relaxed);
         self.renew(joined.join_serial, sent);
         Ok(Step::Poll(joined.join_serial))
     }
@@ -212,9 +214,12 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
     fn poll(&mut self, joined: Serial) -> Result<Step, meta::Error> {
         let sent = Moment::now();
         let poll = Poll { client: self.client, join_serial: joined, received: self.received };
-        let Reply::Notices { notices, max_holds } = self.send(&Request::Poll(poll), POLL_TIMEOUT)? else {
+        let Reply::Notices { notices, max_holds, may_have_lost_files } =
+            self.send(&Request::Poll(poll), POLL_TIMEOUT)?
+        else {
             return Err(meta::Error::Invalid);
         };
+        self.session.rollbacks.may_have_lost_files.store(may_have_lost_files, Ordering::Relaxed);
         self.renew(joined, sent);
         self.session.max_holds.store(max_holds, Ordering::Relaxed);
         for notice in notices {
@@ -234,7 +239,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         if self.servers.addresses().is_empty() {
             return Err(meta::Error::NotLeader);
         }
-        self.servers.call_blocking(request, limit, Instant::now() + limit).unwrap_or_else(|error| {
+        self.servers.call_blocking(request, limit, clock::now() + limit).unwrap_or_else(|error| {
             tracing::debug!(%error, "no meta leader answered");
             Err(meta::Error::NotLeader)
         })

@@ -16,18 +16,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
+use catena_os::{Mutex, thread};
 use catena_types::{ClientId, Moment};
 use catena_wire::meta::{
     self, Call, LogPosition, Meta, Operation, Release, Reply, Request, Serial, VolumeId,
 };
-use catena_wire::{Caller, encoding, runtime};
+use catena_wire::task::{sleep, timeout};
+use catena_wire::{Caller, encoding, task};
 pub(crate) use identity::Identity;
 pub(crate) use keep_alive::{JoinResult, KeepAlive, LeaseHolder};
-use parking_lot::Mutex;
 use rustix::io::Errno;
 pub(crate) use table::SessionTable;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
 
 use crate::{Error, Result, interrupt, lost_locks};
 
@@ -60,7 +60,7 @@ pub(crate) struct Session {
     seen: Mutex<Option<(LogPosition, Option<catena_wire::Signature>)>>,
     pub rollbacks: crate::doubts::RollbackCounts,
     /// Locked after an inode's state, never before.
-    pub views: parking_lot::RwLock<crate::names::view_cache::ViewCache>,
+    pub views: catena_os::RwLock<crate::names::view_cache::ViewCache>,
 }
 
 #[derive(Clone)]
@@ -155,7 +155,7 @@ impl Session {
         while !self.is_valid() {
             self.check_alive()?;
             interrupt::check()?;
-            std::thread::sleep(RETRY_PAUSE);
+            thread::sleep(RETRY_PAUSE);
         }
         Ok(())
     }
@@ -165,7 +165,7 @@ impl Session {
     }
 
     pub fn wait_for_table(&self) -> Result<()> {
-        runtime().block_on(self.await_table())
+        task::block_on(self.await_table())
     }
 
     async fn await_table(&self) -> Result<()> {
@@ -200,7 +200,7 @@ impl Session {
     pub fn while_creating<T>(&self, create: impl FnOnce() -> T) -> T {
         let (mut calls, began) = (self.calls.lock(), Moment::now());
         calls.creates_began.push(began);
-        let outcome = parking_lot::MutexGuard::unlocked(&mut calls, create);
+        let outcome = catena_os::MutexGuard::unlocked(&mut calls, create);
         let position = calls.creates_began.partition_point(|&earlier| earlier < began);
         calls.creates_began.remove(position);
         outcome
@@ -255,7 +255,7 @@ impl Session {
     /// Call before a step that needs meta and cannot be interrupted, such as a commit, so that a caller who arrives
     /// during an outage can be killed.
     pub fn wait_until_connected(&self) -> Result<()> {
-        runtime().block_on(await_connected_leader(&mut self.link.subscribe())).map(drop)
+        task::block_on(await_connected_leader(&mut self.link.subscribe())).map(drop)
     }
 
     /// Gives leases back. A failure does not matter: it means that the session has ended, and its leases with it.
@@ -290,18 +290,18 @@ impl Session {
         check: impl Fn() -> Result<()>,
         accept: impl Fn(&Reply) -> bool,
     ) -> Result<Reply> {
-        runtime().block_on(self.deliver(unsent_call(ticket, releases, operation), check, accept))
+        task::block_on(self.deliver(unsent_call(ticket, releases, operation), check, accept))
     }
 
     /// Withdraws a direct append whose order has been answered.
     pub fn withdraw(&self, ticket: &Ticket, operation: Operation) -> Result<Reply> {
         let call = Call { withdraw: true, ..unsent_call(ticket, Vec::new(), operation) };
-        interrupt::shielded(|| runtime().block_on(self.deliver(call, || Ok(()), |_| true)))
+        interrupt::shielded(|| task::block_on(self.deliver(call, || Ok(()), |_| true)))
     }
 
     /// Asks the leader something that needs no session.
     pub fn ask(&self, request: &Request) -> Result<Reply> {
-        runtime().block_on(async {
+        task::block_on(async {
             self.await_table().await?;
             let mut links = self.link.subscribe();
             loop {
@@ -482,6 +482,7 @@ fn changes_nothing(operation: &Operation) -> bool {
             | AwaitFence { .. }
             | Sync { .. }
             | CheckDoubts { .. }
+            | ListOmissions { .. }
             | SetAppender { .. }
             | SetWriter { .. }
             | Open { .. }

@@ -1,12 +1,12 @@
 //! The table of this client's sessions, one for each volume that it has used.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use catena_os::Mutex;
+use catena_os::collections::HashMap;
 use catena_types::Era;
 use catena_wire::meta::VolumeId;
-use parking_lot::Mutex;
 
 use super::Session;
 use crate::{Error, Result};

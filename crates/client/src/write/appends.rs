@@ -38,6 +38,7 @@ impl Core {
                 state,
                 || catena_types::Buffer::copy_of(bytes).freeze(),
                 may_return_early,
+                None,
             );
         }
         match may_return_early

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use catena_os::Mutex;
 use catena_types::{ChainId, Epoch, Layout};
-use parking_lot::Mutex;
 
 use super::dirty::{Dirty, Outgoing, View};
 use super::outbox::{ChunkBuffer, Outbox};

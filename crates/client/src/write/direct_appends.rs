@@ -9,13 +9,13 @@
 //! goes on until meta has published or dropped it. An interrupted caller withdraws the record before it returns.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use catena_os::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use catena_os::{Mutex, clock, thread};
 use catena_types::{Buffer, ChainId, Moment, Patch, Payload, Refusal, Stripe};
 use catena_wire::meta::{self, Operation, Placement, PlacementOutcome, Reply, Serial};
-use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::ZeroCopyBuffer;
@@ -53,6 +53,7 @@ struct DirectAppend {
     /// The file's errors when the call began.
     errors: ErrorCounts,
     may_return_early: bool,
+    only_at: Option<u64>,
     /// The caller's.
     interrupt: Interrupt,
     /// The record's place in the order. Locked for the length of the call that asks for it.
@@ -64,16 +65,18 @@ struct DirectAppend {
 impl Core {
     /// For a record that is too long to buffer, even for an owner. Meta grows the file over it in one step, so no fault
     /// can leave a part of it. `bytes` are read only while the file is unlocked.
+    ///
+    /// A record that may be a plain write is stored `only_at` that write's offset. Otherwise this fails with `EAGAIN`.
     pub(super) fn append_whole(
         self: &Arc<Self>,
         file: &OpenFile,
         state: &mut Guard<'_>,
         bytes: &[u8],
+        only_at: Option<u64>,
         zero_copy: Option<&ZeroCopyBuffer>,
     ) -> Result<u64> {
-        let too_long = |limit| Error::new(Errno::MSGSIZE, format!("one append can have at most {limit}"));
         if bytes.len() as u64 > meta::MAX_DIRECT_APPEND_BYTES {
-            return Err(too_long("16 GiB"));
+            return Err(Error::new(Errno::MSGSIZE, "one append can have at most 16 GiB"));
         }
         // The record must not land if an earlier write of this host's is lost.
         self.committing(&file.inode, state, Self::step_down)?;
@@ -81,12 +84,7 @@ impl Core {
         file.check_writes(state)?;
         let own_bytes =
             || zero_copy.map_or_else(|| Buffer::copy_of(bytes).freeze(), |it| it.bytes.slice_ref(bytes));
-        match self.append_directly(&file.inode, state, own_bytes, false) {
-            Err(error) if error.is(meta::Error::Invalid) => {
-                Err(too_long("16 MiB until the meta servers have been upgraded"))
-            }
-            outcome => outcome,
-        }
+        self.append_directly(&file.inode, state, own_bytes, false, only_at)
     }
 
     /// Returns the record's offset. With `may_return_early` it may instead return 0, before the record is durable.
@@ -96,6 +94,7 @@ impl Core {
         state: &mut Guard<'_>,
         own_bytes: impl FnOnce() -> Bytes,
         may_return_early: bool,
+        only_at: Option<u64>,
     ) -> Result<u64> {
         let errors = state.errors.counts();
         let bytes = Guard::unlocked(state, own_bytes);
@@ -115,6 +114,7 @@ impl Core {
                 oldest,
                 errors,
                 may_return_early,
+                only_at,
                 interrupt: interrupt::current(),
                 serial: serial.clone(),
                 progress,
@@ -191,7 +191,7 @@ impl DirectAppend {
     fn run(self, earlier: EarlierAppends) {
         let ordered = self.interrupt.guard(|| self.order());
         drop(earlier);
-        let outcome = ordered.and_then(|serial| Ok((serial, self.write_until_published()?)));
+        let outcome = ordered.and_then(|serial| Ok((serial, self.write_until_published(serial)?)));
         let Self { inode, record, progress, .. } = self;
         drop(record);
         if let Ok((serial, _)) = outcome {
@@ -232,7 +232,7 @@ impl DirectAppend {
     }
 
     /// Returns the record's offset.
-    fn write_until_published(&self) -> Result<u64> {
+    fn write_until_published(&self, serial: Serial) -> Result<u64> {
         let (inode, ordered_by) = (self.inode.id, self.record.ticket.sequence);
         let (mut report, mut refusals, mut silence_timeout) = (None, 0, NEW_CHUNK_TIMEOUT);
         loop {
@@ -243,11 +243,17 @@ impl DirectAppend {
                 stripe,
                 last_outcome: report,
             })? {
+                Reply::Placed(placement) if self.only_at.is_some_and(|offset| offset != placement.offset) => {
+                    let withdrawn =
+                        withdraw(&self.inode, &self.record.ticket, serial, self.record.bytes.len());
+                    return withdrawn
+                        .map_err(|it| if it.is_errno(Errno::INTR) { Errno::AGAIN.into() } else { it });
+                }
                 Reply::Placed(placement) => {
-                    let began = Instant::now();
+                    let began = clock::now();
                     report = Some((placement.id, self.fill(&placement, &mut refusals, silence_timeout)));
                     // Another host may choose the next chains too, and this write may have been merely slow.
-                    if began.elapsed() >= silence_timeout {
+                    if clock::since(began) >= silence_timeout {
                         silence_timeout *= 2;
                     }
                 }
@@ -297,8 +303,8 @@ impl DirectAppend {
         let mut chunk = self.inode.state.lock().frozen.locate(self.inode.id, piece.index, place);
         chunk.part = catena_types::FilePart::before_append(placement.dense_size, piece.index);
         let payload = Payload::checksummed(piece.offset, bytes);
-        let began = Instant::now();
-        let gives_up = || create && self.should_move(place.chain, began.elapsed(), silence_timeout);
+        let began = clock::now();
+        let gives_up = || create && self.should_move(place.chain, clock::since(began), silence_timeout);
         self.core.io.interruptibly_unless(&gives_up, |deadline| {
             self.core.io.write(chunk, placement.epoch, (patch, create), &payload, deadline)
         })
@@ -333,7 +339,7 @@ impl DirectAppend {
             if !chains.is_empty() {
                 return Ok(chains.into());
             }
-            std::thread::sleep(PAUSE_WITHOUT_CHAINS);
+            thread::sleep(PAUSE_WITHOUT_CHAINS);
         }
         Err(Error::stopped())
     }

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use catena_os::thread;
 use catena_types::{ChunkId, Feature, Moment, Refusal};
 
 use super::placement::{NewChunk, PAUSE_WHEN_FULL};
@@ -36,7 +37,7 @@ impl Core {
                             .map(Some)
                             .ok_or(refusal);
                     }
-                    std::thread::sleep(PAUSE_WHEN_FULL);
+                    thread::sleep(PAUSE_WHEN_FULL);
                 }
                 outcome => return outcome.map(|()| None),
             }

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use catena_os::{clock, thread};
 use catena_types::{CHUNK_BYTES, Patch, Payload};
 use catena_wire::meta::{self, Operation, Want};
 use rustix::fs::FallocateFlags;
@@ -98,27 +99,29 @@ impl Core {
         state.punched = 0..0;
         inode.wait_while(&mut state, |state| state.committing_epoch.is_some())?;
         drop(state);
-        let began = Instant::now();
+        let began = clock::now();
         let (mut most_free, mut grew_at) = (0, began);
         loop {
             let space = self.io.chunks.space();
             // The free space is unknown while no server is up.
             let cluster_free_bytes = if space.capacity_bytes == 0 { u64::MAX } else { space.free_bytes };
             if space.free_bytes > most_free {
-                (most_free, grew_at) = (space.free_bytes, Instant::now());
+                (most_free, grew_at) = (space.free_bytes, clock::now());
             }
-            let may_wait = grew_at.elapsed() < SPACE_RETURNS_WITHIN && began.elapsed() < MAX_SPACE_WAIT;
+            let may_wait =
+                clock::since(grew_at) < SPACE_RETURNS_WITHIN && clock::since(began) < MAX_SPACE_WAIT;
             let operation =
                 Operation::Preallocate { inode: inode.id, bytes: range.clone(), cluster_free_bytes };
             match self.change_preallocation(inode, true, operation) {
                 Err(error) if error.is(meta::Error::NoSpace) && may_wait => {}
-                Err(error) if error.is(meta::Error::ByteQuota) && began.elapsed() < SPACE_RETURNS_WITHIN => {}
+                Err(error)
+                    if error.is(meta::Error::ByteQuota) && clock::since(began) < SPACE_RETURNS_WITHIN => {}
                 outcome => return outcome.map_err(crate::Error::for_open_file),
             }
             // Meta takes chunks that have not been published for holes.
             self.sync(inode, &mut inode.state.lock())?;
             interrupt::check()?;
-            std::thread::sleep(SPACE_POLL_INTERVAL);
+            thread::sleep(SPACE_POLL_INTERVAL);
         }
     }
 
@@ -186,9 +189,9 @@ impl Core {
             self.sync(inode, &mut state).map_err(Error::after_partial_change)?;
             file.check_writes(&state)?;
         }
-        if min_size > 0 {
-            self.announce_size(inode, &mut state, Some(min_size));
-        }
+        // The zeros may lie in another host's write, whose growth has yet to reach the followers.
+        let size = state.attributes.size.max(min_size);
+        self.announce_size(inode, &mut state, Some(size));
         if state.owner.as_ref().is_some_and(|owner| !owner.emptied.is_empty()) {
             // Meta unbinds them when the ownership ends. That drops the file's pages, which the caller's kernel has locked.
             let (core, inode) = (self.clone(), inode.clone());

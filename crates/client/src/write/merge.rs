@@ -20,6 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use catena_os::thread;
 use catena_types::{Buffer, InodeId, Moment};
 use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, Want};
 use rustix::io::Errno;
@@ -30,7 +31,7 @@ use crate::client::Core;
 use crate::handle::table::OpenFile;
 use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, pieces};
-use crate::{Client, Error, Handle, Result, interrupt};
+use crate::{Client, Error, Handle, Result, StalledPages, interrupt};
 
 /// Waiting write-backs fill a queue in the kernel that all files need. After this long their pages are dropped, so that
 /// all can be answered and no more can come.
@@ -209,11 +210,10 @@ impl Client {
         waited.map_err(Error::after_partial_change).and_then(|()| file.check_writes(state))
     }
 
-    /// For bytes that were put into a page after its drop. They count as dropped writes.
-    pub fn record_lost_stores(&self, inode: InodeId) {
+    /// For bytes that the kernel has lost from its pages, or may have. They count as dropped writes.
+    pub fn record_lost_stores(&self, inode: InodeId, cause: &'static str) {
         let Some(inode) = self.core.inodes.get(inode) else { return };
-        let error = Error::io("a read filled a page of a mapping after the kernel had dropped that page");
-        owner::record_dropped_writes(&inode, &mut inode.state.lock(), error);
+        owner::record_dropped_writes(&inode, &mut inode.state.lock(), Error::io(cause));
     }
 }
 
@@ -255,16 +255,19 @@ impl Core {
             inode.changed.notify_all();
         };
         let (mut has_dropped_pages, mut interval) = (false, FIRST_READERS_INTERVAL);
+        let mut stalled = StalledPages::Await;
         while is_needed(&inode.state.lock()) {
             match inode.session.call(Operation::CheckReadersWait { inode: inode.id, has_dropped_pages }) {
                 // The other host's drop may be waiting for this one.
                 Ok(Reply::StillMapped) if !has_dropped_pages => {
                     answer_others(&mut inode.state.lock());
-                    self.inodes.invalidator.drop_other_pages.get().inspect(|it| it(inode.id, held.clone()));
-                    (has_dropped_pages, interval) = (true, FIRST_READERS_INTERVAL);
+                    let drop_others = self.inodes.invalidator.drop_other_pages.get();
+                    has_dropped_pages = drop_others.is_none_or(|it| it(inode.id, held.clone(), stalled));
+                    // If only this host's drop has stalled, meta's next answer lets the write-back go.
+                    (stalled, interval) = (StalledPages::GoAround, FIRST_READERS_INTERVAL);
                 }
                 Ok(Reply::StillRead | Reply::StillMapped) => {
-                    std::thread::sleep(interval);
+                    thread::sleep(interval);
                     interval = MAX_READERS_INTERVAL.min(2 * interval);
                 }
                 _ => break,

@@ -14,7 +14,6 @@ mod durable_eof;
 mod full_chains;
 mod hedging;
 mod holes;
-mod long_appends;
 mod long_writes;
 mod merge;
 pub mod outbox;
@@ -46,8 +45,6 @@ pub(crate) use appenders::Appenders;
 use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Unsynced, Want};
 pub use hedging::{Exemption, Hedging};
-pub use long_appends::LongAppend;
-pub(crate) use long_appends::{LongAppends, await_last_part};
 pub use long_writes::LongWrite;
 pub(crate) use long_writes::LongWrites;
 pub(crate) use merge::WriteBacks;
@@ -121,8 +118,8 @@ pub enum WriteKind {
 #[derive(Clone, Copy, Default)]
 pub struct WriteOptions<'caller> {
     /// Called before the bytes are copied: from then on the write cannot fail, and every other call sees it. The
-    /// file is locked meanwhile, so this must be quick and must not call back.
-    pub accepted: Option<&'caller dyn Fn()>,
+    /// file is locked meanwhile, so this must be quick and must not call back. It is given [`Client::followed_size`].
+    pub accepted: Option<&'caller dyn Fn(Option<u64>)>,
     /// Called if the write goes to the file's true end instead of the kernel's offset. If this client follows the file,
     /// `accepted` is then not called, because the kernel's size must be raised before the write returns.
     pub moved: Option<&'caller dyn Fn()>,
@@ -169,7 +166,7 @@ impl Client {
         )
     }
 
-    /// An append, or a write of at most 16 MiB.
+    /// A write of over 16 MiB must be one that may be an append. It is stored whole or not at all.
     pub fn write_for_kernel(
         &self,
         handle: Handle,
@@ -177,13 +174,13 @@ impl Client {
         bytes: &[u8],
         mut write_options: WriteOptions,
     ) -> Result<()> {
-        let position = if bytes.len() <= MAX_STEP_BYTES {
-            Position::FromKernel(kernel_offset)
-        } else if (kernel_offset.write_kind)() == WriteKind::Append {
-            write_options.moved.inspect(|moved| moved());
-            Position::End
-        } else {
-            return Err(Errno::INVAL.into());
+        let position = match (bytes.len() > MAX_STEP_BYTES).then(kernel_offset.write_kind) {
+            None | Some(WriteKind::Unknown) => Position::FromKernel(kernel_offset),
+            Some(WriteKind::Append) => {
+                write_options.moved.inspect(|moved| moved());
+                Position::End
+            }
+            Some(WriteKind::Offset) => return Err(Errno::INVAL.into()),
         };
         let ends_with_sync = write_options.ends_with_sync;
         let is_plain_append = || !ends_with_sync && (kernel_offset.write_kind)() == WriteKind::Append;
@@ -204,6 +201,13 @@ impl Client {
                 _ => self.core.write(file, Position::End, bytes, WriteOptions::default()),
             },
         )
+    }
+
+    /// Fails as an append through the handle would, if it has lost its file or an earlier write.
+    pub fn check_may_append(&self, handle: Handle) -> Result<()> {
+        let file = self.core.handles.writable(handle)?;
+        let state = file.inode.state.lock();
+        file.check_appends(&state).inspect_err(|_| file.record_report(&state))
     }
 
     fn change<T>(
@@ -322,8 +326,7 @@ impl Core {
             file.inode.become_writer(state)?;
         }
         let resumes_a_log = file.check_writes(state).is_err()
-            && matches!(position, Position::FromKernel(it) if Guard::unlocked(state, it.write_kind) == WriteKind::Append)
-            && !state.long_appends.is_through(file.handle);
+            && matches!(position, Position::FromKernel(it) if Guard::unlocked(state, it.write_kind) == WriteKind::Append);
         let progress = Progress::default();
         let mut write = Write {
             file,
@@ -339,15 +342,7 @@ impl Core {
             has_asked_for_trim: false,
             resumes_a_log,
         };
-        let is_part = state.long_appends.is_through(file.handle);
-        if is_part {
-            write.want = Want::Own;
-        }
         let outcome = self.attempt_until_written(state, &mut write);
-        if is_part {
-            let size = state.attributes.size;
-            state.long_appends.record_step(size, bytes.len() as u64);
-        }
         let has_begun = write.bytes.len() < bytes.len() || write.progress.has_begun();
         if state.mode.epoch().is_none() {
             state.following.record_unleased_write();
@@ -376,7 +371,11 @@ impl Core {
                 self.become_appender(file, state)?;
             }
             if write.bytes.len() > MAX_STEP_BYTES {
-                return self.append_whole(file, state, write.bytes, write.write_options.zero_copy);
+                if let Position::FromKernel(kernel_offset) = write.position {
+                    self.check_size(state, write, kernel_offset)?;
+                }
+                let (only_at, zero_copy) = (write.position.offset(), write.write_options.zero_copy);
+                return self.append_whole(file, state, write.bytes, only_at, zero_copy);
             }
             self.lease_to_buffer(&file.inode, state, write.want, write.unsynced())?;
             write.check_errors(state)?;
@@ -466,7 +465,6 @@ impl Core {
             self.await_appends(inode, state)?;
             return Ok(None);
         }
-        state.long_appends.check_unbroken(write.file.handle, state.attributes.size)?;
         let offset = write.position.offset().unwrap_or(state.attributes.size);
         let range = range_of(offset, write.bytes.len() as u64)?;
         if state.would_expose_dirty_tail(range.end) {
@@ -477,9 +475,7 @@ impl Core {
             write.must_commit = owner::resume_writing(inode, state, unsynced)?;
             return Ok(None);
         }
-        if let Some(missing) =
-            state.missing_quota(&state.long_appends.with_later_steps(write.file.handle, &range))
-        {
+        if let Some(missing) = state.missing_quota(&range) {
             return self.ask_for_quota(inode, state, missing).map(|()| None);
         }
         let crosses = state.crossed_chunk(&range).is_some();
@@ -509,7 +505,11 @@ impl Core {
         state.owner.iter_mut().for_each(|owner| owner.last_write_bytes = range.end - range.start);
         let must_raise = write.position.offset().is_none() && state.following.handles > 0;
         let may_return = !write.must_commit && !must_raise && !state.must_announce(range.end);
-        write.write_options.accepted.filter(|_| may_return).inspect(|accepted| accepted());
+        write
+            .write_options
+            .accepted
+            .filter(|_| may_return)
+            .inspect(|accepted| accepted(state.followed_size()));
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range) {
             let bytes = &write.bytes[piece.in_buffer(offset)];

@@ -14,11 +14,11 @@
 use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering;
-use std::thread::Scope;
 use std::time::Duration;
 
+use catena_os::thread::Scope;
+use catena_os::{Mutex, thread};
 use catena_types::{ChainId, ChunkId, Epoch, Moment, Operation, Patch, Payload, Place, Refusal, Run};
-use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::behind::Sends;
@@ -62,7 +62,7 @@ impl NewChunk<'_> {
                 let round =
                     Round { io, hedging, new: self, barred, race: Mutex::new(race), error: OnceLock::new() };
                 hedging.lock().under_way += 1;
-                std::thread::scope(|scope| round.run(scope, chain, 1));
+                thread::scope(|scope| round.run(scope, chain, 1));
                 hedging.lock().under_way -= 1;
                 if let Some(placed) = earlier.insert(round.race.into_inner()).placed() {
                     placed.losers.iter().for_each(|&chain| self.sends.record_loser(index, chain));
@@ -79,12 +79,12 @@ impl NewChunk<'_> {
                     if error.is_refusal(&Refusal::NoSpace)
                         && Moment::now() - *full_since.get_or_insert_with(Moment::now) < self.patience =>
                 {
-                    std::thread::sleep(PAUSE_WHEN_FULL)
+                    thread::sleep(PAUSE_WHEN_FULL)
                 }
                 Some(error) => return Err(error),
                 None => {}
             }
-            std::thread::sleep(PAUSE_WITHOUT_CHAINS);
+            thread::sleep(PAUSE_WITHOUT_CHAINS);
         }
         Err(Error::io("the file's unsynced writes have been dropped"))
     }
@@ -112,7 +112,7 @@ struct Round<'a> {
 
 impl Round<'_> {
     /// Tries one chain after another, as the `rank`th of the copies in flight.
-    fn run<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, first: ChainId, rank: usize) {
+    fn run<'scope>(&'scope self, scope: Scope<'scope, '_>, first: ChainId, rank: usize) {
         let has_hedged = Cell::new(rank == MAX_COPIES_AT_ONCE);
         let mut next = Some(first);
         while let Some(chain) = next.filter(|_| !self.is_over()) {
@@ -174,10 +174,10 @@ impl Round<'_> {
     }
 
     /// Returns whether another copy is now on its way.
-    fn hedge<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, rank: usize) -> bool {
+    fn hedge<'scope>(&'scope self, scope: Scope<'scope, '_>, rank: usize) -> bool {
         self.another_chain().is_some_and(|chain| {
             tracing::debug!(chunk = %self.new.chunk, %chain, "hedging a write that lags");
-            let thread = std::thread::Builder::new().name("hedge".into());
+            let thread = thread::Builder::new().name("hedge".into());
             catena_wire::without_signals(|| thread.spawn_scoped(scope, move || self.run(scope, chain, rank)))
                 .is_ok()
         })

@@ -152,7 +152,11 @@ impl Core {
         };
         state.mark_unsynced()?;
         let may_return = length == write.bytes.len() && !state.must_announce(range.end);
-        write.write_options.accepted.filter(|_| may_return).inspect(|accepted| accepted());
+        write
+            .write_options
+            .accepted
+            .filter(|_| may_return)
+            .inspect(|accepted| accepted(state.followed_size()));
         let zero_copy_chunks = uncopied.map(|uncopied| (uncopied.charge(&mut credit), uncopied.indexes));
         for piece in write.progress.remaining(range.clone()) {
             let (bytes, size) = (&write.bytes[piece.in_buffer(range.start)], state.attributes.size);

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
+use catena_os::Mutex;
 use catena_types::{Epoch, Moment, Stripe};
 use catena_wire::ThreadPool;
-use parking_lot::Mutex;
 
 use super::behind::Sends;
 use super::dirty::Outgoing;

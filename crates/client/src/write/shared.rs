@@ -6,6 +6,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
+use catena_os::thread;
 use catena_types::{Buffer, Epoch, FilePart, Moment, Patch, Payload, Refusal};
 use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Release, Reply};
 
@@ -249,12 +250,12 @@ fn reserve(
 /// item for which no thread can be started.
 pub fn in_parallel<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
     let Some((last, others)) = items.split_last() else { return Vec::new() };
-    std::thread::scope(|scope| {
+    thread::scope(|scope| {
         let work = &work;
         let start = |item| {
             let interrupt = interrupt::current();
             catena_wire::without_signals(|| {
-                std::thread::Builder::new().spawn_scoped(scope, move || interrupt.guard(|| work(item)))
+                thread::Builder::new().spawn_scoped(scope, move || interrupt.guard(|| work(item)))
             })
             .map_err(|_| item)
         };

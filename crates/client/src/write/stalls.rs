@@ -4,9 +4,9 @@
 //! meanwhile. So a chain that has finished no overwrite for a while counts as *stalled*: the threads that it holds are
 //! replaced, further sends to it are parked without a thread, and its writers get no more memory once memory is short.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
+use catena_os::collections::HashMap;
 use catena_types::{ChainId, Moment};
 
 const STALLED_AFTER: Duration = Duration::from_secs(1);
@@ -28,7 +28,7 @@ impl<S> Traffic<S> {
 
 impl<S> Default for Stalls<S> {
     fn default() -> Self {
-        Self(HashMap::new())
+        Self(HashMap::default())
     }
 }
 

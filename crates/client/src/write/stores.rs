@@ -38,8 +38,10 @@ pub(crate) struct Stores {
     announced_in: Option<u64>,
     /// When the latest writes were dropped of which meta has been told.
     reported_drop: Option<Moment>,
-    /// Meta has been told that no sync has reported the dropped stores.
-    is_loss_at_meta: bool,
+    /// When the stores were dropped that meta was last told of, unless it has since heard that a sync has reported them.
+    loss_at_meta: Option<Moment>,
+    /// A call that changes `loss_at_meta` is in flight.
+    is_updating_loss: bool,
     /// The latest threads to open the file for writing or to read its pages. They may have unmapped it by the time that they unlock.
     pub users: Vec<u32>,
 }
@@ -204,7 +206,7 @@ impl Core {
         if state.errors.has_unreported() {
             self.record_write_back(&inode, state);
             // If the predecessor has told meta of the loss, meta must hear of the sync that reports it.
-            state.stores.is_loss_at_meta = true;
+            state.stores.loss_at_meta = state.errors.dropped_at();
         }
         self.forget_write_backs(state);
     }
@@ -245,17 +247,25 @@ impl Core {
         Ok(())
     }
 
-    /// Tells meta whether the file has dropped stores that no sync has reported, if that has changed. Other hosts' renames of its
-    /// directory then report them.
+    /// Tells meta of dropped stores that no sync has reported, so that other hosts' syncs and renames report them. A sync must
+    /// call this before it asks meta, or the loss could arrive after the sync had cleared it, and be reported twice.
     pub fn update_loss_at_meta(&self, inode: &Inode, state: &mut Guard<'_>) {
-        let has_loss = |state: &State| state.stores.has_had_write_backs() && state.errors.has_unreported();
-        while let is_unreported = has_loss(state)
-            && is_unreported != state.stores.is_loss_at_meta
-            && let report =
-                if is_unreported { MappingReport::UnreportedLoss } else { MappingReport::ReportedLoss }
-            && Guard::unlocked(state, || self.report_mapping(inode, report)) == Ok(true)
-        {
-            state.stores.is_loss_at_meta = is_unreported;
+        while inode.wait_while(state, |state| state.stores.is_updating_loss).is_ok() {
+            let is_unreported = state.stores.has_had_write_backs() && state.errors.has_unreported();
+            let loss = state.errors.dropped_at().filter(|_| is_unreported);
+            if loss == state.stores.loss_at_meta {
+                return;
+            }
+            let report =
+                if is_unreported { MappingReport::UnreportedLoss } else { MappingReport::ReportedLoss };
+            state.stores.is_updating_loss = true;
+            let outcome = Guard::unlocked(state, || self.report_mapping(inode, report));
+            state.stores.is_updating_loss = false;
+            inode.changed.notify_all();
+            if outcome != Ok(true) {
+                return;
+            }
+            state.stores.loss_at_meta = loss;
         }
     }
 

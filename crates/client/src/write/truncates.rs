@@ -5,9 +5,10 @@
 //! size. Meta lets no other host in between, and its reply grants ownership. Recalls wait for the drop, as always.
 
 use std::sync::Arc;
-use std::thread::ThreadId;
 use std::time::Duration;
 
+use catena_os::thread;
+use catena_os::thread::ThreadId;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, AfterCommit, InodeInfo, Operation, Reply};
 
@@ -38,7 +39,7 @@ impl Truncates {
     }
 
     pub fn is_this_threads(&self) -> bool {
-        self.threads.contains(&std::thread::current().id())
+        self.threads.contains(&thread::current_id())
     }
 }
 
@@ -53,7 +54,7 @@ impl Client {
     /// make no call that needs a recall to be answered, and must not wait for a page read.
     pub fn while_truncating<T>(&self, inode: InodeId, serve: impl FnOnce() -> T) -> T {
         let Ok(inode) = self.core.inode(inode) else { return serve() };
-        let thread = std::thread::current().id();
+        let thread = thread::current_id();
         let (mut state, began) = (inode.state.lock(), Moment::now());
         while state.pages.reads_began.first().is_some_and(|&read| read + STARVED_AFTER < began)
             && Moment::now() < began + MAX_TURN_OF_READS

@@ -262,12 +262,16 @@ impl Planner {
     }
 
     pub(super) fn rolled_back(&self) -> impl Iterator<Item = RolledBackChain> {
-        self.table.records().filter(|chain| chain.has_lost_writes).map(|chain| self.preserved_copies(chain))
+        self.table
+            .unsettled_records()
+            .filter(|chain| chain.has_lost_writes)
+            .map(|chain| self.preserved_copies(chain))
     }
 
     /// The chains with a copy that is kept for writes which it has only staged.
     pub(super) fn possibly_diverged(&self) -> impl Iterator<Item = RolledBackChain> {
-        let chains = self.table.records().filter(|it| !it.has_lost_writes && it.diverged().next().is_some());
+        let chains =
+            self.table.unsettled_records().filter(|it| !it.has_lost_writes && it.diverged().next().is_some());
         chains.map(|chain| self.preserved_copies(chain))
     }
 
@@ -288,7 +292,7 @@ impl Planner {
     }
 
     pub(super) fn possibly_rolled_back(&self) -> impl Iterator<Item = ChainId> {
-        self.table.records().filter(|chain| chain.may_have_lost_writes).map(|chain| chain.id)
+        self.table.unsettled_records().filter(|chain| chain.may_have_lost_writes).map(|chain| chain.id)
     }
 
     pub(super) fn possible_rollback_warning(&self) -> Option<String> {

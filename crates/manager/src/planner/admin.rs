@@ -21,7 +21,7 @@ impl Planner {
     /// Answers `NotYet` until the order has been committed, and then `Done`; or `Refused`.
     pub fn admin(&mut self, order: &Admin, now: Moment) -> Response {
         self.advance(now);
-        let outcome = match order {
+        let outcome = self.check_nothing_in_the_way(order).and_then(|()| match order {
             Admin::Drain(drives) => self.intend(drives, Intent::Drain),
             Admin::Undrain(drives) => self.intend(drives, Intent::Serve),
             Admin::Forget(drives) => self.intend(drives, Intent::Forget),
@@ -33,7 +33,9 @@ impl Planner {
             Admin::AdvanceEra(era) => Ok(self.advance_era(*era)),
             Admin::ForgetVolume(volume) => self.forget_volume(*volume),
             Admin::Finalise(level) => self.finalise(*level),
-        };
+            Admin::ConfirmOff(servers) => self.confirm_off(servers),
+            Admin::ReachEveryChain => Ok(self.reach_every_chain()),
+        });
         outcome.unwrap_or_else(Response::Refused)
     }
 
@@ -219,10 +221,9 @@ impl Planner {
         for key in targets.chain(servers.map(|server| Key::Server(server.record.id))) {
             if !batch.is_full() {
                 batch.records.insert(key, None);
-                if let Key::Target(id) = key
-                    && self.departures.contains_key(&id)
-                {
-                    batch.records.insert(Key::Departures(id), None);
+                if let Key::Target(id) = key {
+                    batch.records.extend(self.departures.get(&id).map(|_| (Key::Departures(id), None)));
+                    batch.records.extend(self.settled.get(&id).map(|_| (Key::Settled(id), None)));
                 }
             }
         }

@@ -7,21 +7,20 @@
 //! may be running side by side, and the registration waits until the incumbent is declared dead.
 
 use std::collections::BTreeSet;
-use std::ops::Bound;
 
-use catena_types::heartbeat::{Heartbeat, TargetReport};
+use catena_types::heartbeat::{Heartbeat, MAX_NAME_BYTES, TargetReport};
 use catena_types::sabotage::Bug;
 use catena_types::{Moment, TargetId};
 use catena_wire::manager::Response;
 use tracing::{info, warn};
 
+use super::domains;
 use super::fleet::{Report, Server};
 use super::record::{Intent, Key, Record, ServerId, ServerRecord, TargetRecord};
 use super::{Batch, Planner};
 
 pub(super) const MAX_REGISTRATIONS: usize = 4096;
 const MAX_TARGETS_PER_SERVER: usize = 256;
-pub(super) const MAX_NAME_BYTES: usize = 255;
 
 /// The most commit sequences that are saved each second. A small cluster's are then at most a second old, and
 /// a large cluster's cost the store a bounded number of writes.
@@ -158,10 +157,26 @@ impl Planner {
         if holder.is_none_or(|record| record.incarnation != heartbeat.incarnation) {
             info!(server = heartbeat.server, address = %heartbeat.address, "a server has started");
             batch.displaced.insert(id);
+            let arriving = batch.records.values().filter_map(|record| match record {
+                Some(Record::Server(server)) => Some(server),
+                _ => None,
+            });
+            let domain = domains::spelling(
+                &heartbeat,
+                self.fleet.servers.values().map(|it| &it.record).chain(arriving),
+            );
+            if domain != heartbeat.domain {
+                info!(
+                    server = heartbeat.server,
+                    typed = heartbeat.domain,
+                    domain,
+                    "a server joins a domain that is spelt alike"
+                );
+            }
             batch.put(Record::Server(ServerRecord {
                 id,
                 name: heartbeat.server.clone(),
-                domain: heartbeat.domain.clone(),
+                domain,
                 address: heartbeat.address,
                 incarnation: heartbeat.incarnation,
             }));
@@ -252,9 +267,9 @@ impl Planner {
 
     pub(super) fn record_commit_sequences(&mut self, batch: &mut Batch) {
         let targets = &self.fleet.targets;
-        let later = targets.range((Bound::Excluded(self.commit_sequence_cursor), Bound::Unbounded));
-        let round_robin =
-            later.chain(targets.range(..=self.commit_sequence_cursor)).map(|(_, target)| target);
+        let (earlier, later) =
+            targets.as_slice().split_at(targets.partition_point(|&id, _| id <= self.commit_sequence_cursor));
+        let round_robin = later.values().chain(earlier.values());
         for target in round_robin
             .filter(|target| target.report.commit_sequence > target.record.commit_sequence)
             .take(COMMIT_SEQUENCES_PER_SECOND)

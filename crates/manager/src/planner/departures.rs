@@ -20,21 +20,25 @@ use super::{Batch, Planner};
 pub struct Departures(Vec<(VolumeRevisions, Vec<ChainId>)>);
 
 impl Departures {
-    fn of(&self, chain: ChainId) -> Option<&VolumeRevisions> {
+    pub(super) fn of(&self, chain: ChainId) -> Option<&VolumeRevisions> {
         self.0.iter().find(|(_, chains)| chains.contains(&chain)).map(|(moment, _)| moment)
     }
 
-    fn retain(&mut self, is_kept: impl Fn(ChainId) -> bool) {
+    pub(super) fn retain(&mut self, is_kept: impl Fn(ChainId) -> bool) {
         self.0.iter_mut().for_each(|(_, chains)| chains.retain(|&chain| is_kept(chain)));
         self.0.retain(|(_, chains)| !chains.is_empty());
     }
 
-    fn set(&mut self, chain: ChainId, moment: VolumeRevisions) {
+    pub(super) fn set(&mut self, chain: ChainId, moment: VolumeRevisions) {
         self.retain(|other| other != chain);
         match self.0.iter_mut().find(|(other, _)| *other == moment) {
             Some((_, chains)) => chains.push(chain),
             None => self.0.push((moment, vec![chain])),
         }
+    }
+
+    pub(super) fn chains(&self) -> impl Iterator<Item = ChainId> {
+        self.0.iter().flat_map(|(_, chains)| chains).copied()
     }
 
     fn limit_to(&mut self, latest: &VolumeRevisions) {
@@ -73,6 +77,9 @@ impl Planner {
                     target.usage.chains.contains(&chain)
                         || target.report.inventory.as_ref().is_none_or(|held| held.contains_key(&chain))
                 });
+                self.change_settled(leaver.target, batch, |settled| {
+                    settled.retain(|chain| chain != next.id && departures.of(chain).is_some())
+                });
                 departures.set(next.id, self.unless_unverified(next.id, self.latest_revisions()));
                 batch.put(Record::Departures(leaver.target, departures));
             }
@@ -94,12 +101,15 @@ impl Planner {
             // Its other copies may be left over from memberships that are no longer on record.
             departures.retain(|chain| age.member_of.contains(&chain));
         }
-        for chain in before.usage.chains.iter().filter_map(|&id| self.table.get(id)).map(|it| &it.record) {
-            let is_own = |it: &Membership| it.target == report.id && before.record.is_intact_since(*it);
-            if !chain.is_suspect && chain.members.iter().any(is_own) && age.member_of.contains(&chain.id) {
-                departures.set(chain.id, self.unless_unverified(chain.id, age.recorded_at.clone()));
-            }
+        let is_own = |it: &Membership| it.target == report.id && before.record.is_intact_since(*it);
+        let chains = before.usage.chains.iter().filter_map(|&id| self.table.get(id)).map(|it| &it.record);
+        let served = Vec::from_iter(
+            chains.filter(|it| !it.is_suspect && it.members.iter().any(is_own)).map(|it| it.id),
+        );
+        for &chain in served.iter().filter(|chain| age.member_of.contains(chain)) {
+            departures.set(chain, self.unless_unverified(chain, age.recorded_at.clone()));
         }
+        self.record_settled_age(report, admitted, &served, &departures, batch);
         batch.put(Record::Departures(report.id, departures));
     }
 

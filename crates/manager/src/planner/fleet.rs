@@ -16,6 +16,8 @@ use catena_types::heartbeat::{
 };
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, JoinStage, Moment, Release, StagedVersions, TargetId, Version};
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 use tracing::{info, warn};
 
 use super::leases::{Withheld, with_drift};
@@ -30,9 +32,10 @@ const MIN_REPAIR_BYTES: u64 = 256 << 10;
 /// All storage servers and targets that are on record.
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
-    pub servers: BTreeMap<ServerId, Server>,
+    /// Like `targets`, in the order of the keys. They are hashed because each review of a chain looks up dozens.
+    pub servers: IndexMap<ServerId, Server, FxBuildHasher>,
     pub by_name: BTreeMap<String, ServerId>,
-    pub targets: BTreeMap<TargetId, Target>,
+    pub targets: IndexMap<TargetId, Target, FxBuildHasher>,
     /// The keys of `targets`, to draw samples from.
     pub target_list: Vec<TargetId>,
     /// The server that last reported each damaged drive. A drive that cannot be opened is not recorded at its new server.
@@ -68,6 +71,8 @@ pub(super) struct Server {
     /// The probes that the server is to run, by number, each with its latest result.
     pub probes: BTreeMap<u64, (ProbeSubject, Probe)>,
     pub dead: bool,
+    /// It is dead, and known to have stopped rather than to be cut off.
+    pub is_off: bool,
     /// When the server last returned after being declared dead.
     pub revived_at: Option<Moment>,
     pub admitted_at: Moment,
@@ -134,6 +139,7 @@ pub(super) struct Report {
     pub has_lost_blocks: bool,
     pub lost_chains: Vec<ChainId>,
     pub has_damaged_index: bool,
+    pub had_bare_crcs: bool,
     pub damaged_chains: Vec<(ChainId, ChainId)>,
     pub read_back: Vec<ChainId>,
     pub warning: Option<String>,
@@ -160,6 +166,7 @@ impl Report {
         self.has_lost_blocks = report.has_lost_blocks;
         self.lost_chains.clone_from(&report.lost_chains);
         self.has_damaged_index |= report.has_damaged_index;
+        self.had_bare_crcs = report.had_bare_crcs;
         self.damaged_chains.clone_from(&report.damaged_chains);
         self.read_back.clone_from(&report.read_back);
         self.warning.clone_from(&report.warning);
@@ -170,10 +177,8 @@ impl Report {
             self.failure.clone_from(&report.failure);
         }
         if let Some(inventory) = &report.inventory {
-            self.inventory = Some(
-                inventory.iter().map(|chain_inventory| (chain_inventory.chain, *chain_inventory)).collect(),
-            );
-            self.newest_committed = report.newest_committed.iter().copied().collect();
+            refill(self.inventory.get_or_insert_default(), inventory.iter().map(|it| (it.chain, *it)));
+            refill(&mut self.newest_committed, report.newest_committed.iter().copied());
             self.uncommitted.clone_from(&report.uncommitted);
             self.staged_versions = report.staged_versions.iter().cloned().collect();
         }
@@ -191,6 +196,15 @@ impl Report {
 
     pub fn chain_inventory(&self, chain: ChainId) -> Option<ChainInventory> {
         self.inventory.as_ref()?.get(&chain).copied()
+    }
+}
+
+/// Allocates nothing if the chains are the same as before, as they nearly always are.
+fn refill<T>(map: &mut BTreeMap<ChainId, T>, entries: impl Iterator<Item = (ChainId, T)> + Clone) {
+    if map.keys().copied().eq(entries.clone().map(|(chain, _)| chain)) {
+        map.values_mut().zip(entries).for_each(|(known, (_, reported))| *known = reported);
+    } else {
+        *map = entries.collect();
     }
 }
 
@@ -247,9 +261,9 @@ impl Target {
 impl Fleet {
     pub fn new(lease: Duration, now: Moment) -> Self {
         Self {
-            servers: BTreeMap::new(),
+            servers: IndexMap::default(),
             by_name: BTreeMap::new(),
-            targets: BTreeMap::new(),
+            targets: IndexMap::default(),
             target_list: Vec::new(),
             damaged_at: BTreeMap::new(),
             counted_sizes: BTreeMap::new(),
@@ -340,6 +354,12 @@ impl Fleet {
         self.damaged_bay(target).is_some_and(|bay| bay.is_unreadable)
     }
 
+    /// Whether the target's server is back, and is still opening drives, of which this may be one.
+    pub fn may_be_opening(&self, target: &Target) -> bool {
+        let server = &self.servers[&target.record.server];
+        !self.is_present(target) && !server.dead && server.unusable.iter().any(|bay| bay.is_opening)
+    }
+
     fn damaged_bay(&self, target: &Target) -> Option<&BayInfo> {
         let mut bays = self.servers.get(self.damaged_at.get(&target.record.id)?)?.unusable.iter();
         bays.find(|bay| bay.damaged == Some(target.record.id)).filter(|_| !self.is_up(target))
@@ -387,6 +407,7 @@ impl Fleet {
             server.steady_since = now;
         }
         server.has_reported = true;
+        server.is_off = false;
         server.heard_at = now;
         server.listening_time_at_heartbeat = listening_time;
         if server.dead {
@@ -454,7 +475,7 @@ impl Fleet {
 
     pub fn apply_server(&mut self, record: ServerRecord) {
         self.by_name.insert(record.name.clone(), record.id);
-        let before = self.servers.remove(&record.id);
+        let before = self.servers.swap_remove(&record.id);
         let (targets, chains, dead) =
             before.map(|server| (server.targets, server.chains, server.dead)).unwrap_or_default();
         let server = Server {
@@ -469,6 +490,7 @@ impl Fleet {
             link: LinkReport::default(),
             probes: BTreeMap::new(),
             dead,
+            is_off: false,
             revived_at: None,
             admitted_at: self.now,
             // An earlier leader may have granted one at the last instant of its term.
@@ -489,10 +511,14 @@ impl Fleet {
 
     pub fn apply_target(&mut self, record: TargetRecord) {
         let (id, server) = (record.id, record.server);
-        let target = match self.targets.remove(&id) {
-            Some(before) if before.record.drive_incarnation == record.drive_incarnation => {
-                Target { record, ..before }
-            }
+        if let Some(target) = self.targets.get_mut(&id)
+            && target.record.drive_incarnation == record.drive_incarnation
+        {
+            target.record = record;
+            self.server_mut(server).targets.insert(id);
+            return;
+        }
+        let target = match self.targets.swap_remove(&id) {
             Some(before) => {
                 self.server_mut(before.record.server).targets.remove(&id);
                 self.server_mut(server).chains.extend(&before.usage.chains);
@@ -509,14 +535,22 @@ impl Fleet {
         self.targets.insert(id, target);
     }
 
+    /// Call after applying or removing records.
+    pub fn sort(&mut self) {
+        if !self.servers.keys().is_sorted() || !self.targets.keys().is_sorted() {
+            self.servers.sort_unstable_keys();
+            self.targets.sort_by_cached_key(|&id, _| id);
+        }
+    }
+
     pub fn remove(&mut self, key: Key) {
         match key {
             Key::Server(id) => {
-                self.servers.remove(&id);
+                self.servers.swap_remove(&id);
                 self.by_name.retain(|_, server| *server != id);
             }
             Key::Target(id) => {
-                let target = self.targets.remove(&id).expect("the target is on record");
+                let target = self.targets.swap_remove(&id).expect("the target is on record");
                 self.server_mut(target.record.server).targets.remove(&id);
                 self.target_list.retain(|&other| other != id);
             }

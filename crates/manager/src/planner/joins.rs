@@ -20,6 +20,8 @@ use super::membership::Outcome;
 use super::progress::Verdict;
 use super::record::{ChainRecord, Intent, Membership};
 
+/// A drive that is being opened is awaited for so many times `rebuild_after`. There is a limit because it may be hung.
+const WAITS_FOR_AN_OPENING_DRIVE: u32 = 4;
 /// A chain of at most this size is copied in a moment.
 const SMALL_CHAIN_BYTES: u64 = 8 << 20;
 
@@ -238,9 +240,15 @@ impl Planner {
         });
         let members = chain.members.iter().map(|membership| &self.fleet.targets[&membership.target]);
         let lasting = members.filter(|target| !self.is_due_for_replacement(target, &[]));
+        let is_opening = awaited.clone().any(|target| self.fleet.may_be_opening(target));
+        let patience = self.settings.rebuild_after.saturating_mul(if is_opening {
+            WAITS_FOR_AN_OPENING_DRIVE
+        } else {
+            1
+        });
         let is_worth_waiting = chain.has_enough_to_write()
             && lasting.count() + awaited.count() >= usize::from(self.settings.copies)
-            && self.time_short(chain) < self.settings.rebuild_after;
+            && self.time_short(chain) < patience;
         let join = self.plan_join(chain, None, REPAIR_LIMIT);
         if is_worth_waiting || !join.fits(self.source_joins(chain)) {
             return None;

@@ -11,19 +11,17 @@
 use std::time::Duration;
 
 use catena_types::heartbeat::{Grant, GrantId, Heartbeat, Note};
+use catena_types::lease_times::{self, DRIFT_DIVISOR};
 use catena_types::sabotage::Bug;
 use catena_types::{Chain, ChainId, Moment, TargetId};
 use catena_wire::manager::Response;
 
 use super::Planner;
 use super::fleet::Server;
-use super::record::{ChainRecord, Intent, Membership, ServerId};
-
-/// The rates of two clocks differ by at most one part in this many.
-const DRIFT_DIVISOR: u32 = 20;
+use super::record::{Intent, Membership, ServerId};
 
 pub(super) fn with_drift(span: Duration) -> Duration {
-    if Bug::NoDriftAllowance.is_on() { span } else { span + span / DRIFT_DIVISOR }
+    if Bug::NoDriftAllowance.is_on() { span } else { lease_times::with_drift(span) }
 }
 
 fn without_drift(span: Duration) -> Duration {
@@ -179,34 +177,51 @@ impl Planner {
     fn changed_chains_for(&self, server: &Server, applied: Option<GrantId>) -> Vec<Chain> {
         let known = applied.map_or(0, |applied| applied.table);
         if known == self.table.revision() {
-            Vec::new()
-        } else if applied.is_some() && known < self.inherited_revision {
-            // The store does not record which chains an earlier leader removed this server from, so send all
-            // changes.
-            self.table.changed_since(known).map(ChainRecord::chain).collect()
-        } else {
-            // The drives of an abandoned chain are gone, so all the others remember it for a rebuild of the table.
-            let records = server.chains.union(&self.table.abandoned).map(|&chain| &self.table[chain].record);
-            records.filter(|record| record.revision > known).map(ChainRecord::chain).collect()
+            return Vec::new();
         }
+        // The store does not record which chains an earlier leader removed this server from, so it gets all that
+        // leader's changes that it has missed.
+        let missed = &self.inherited_changes[self.inherited_changes.partition_point(|it| it.0 <= known)..];
+        // The drives of an abandoned chain are gone, so all the others remember it for a rebuild of the table.
+        let is_other = |id: &&ChainId| !server.chains.contains(id) && !self.table.abandoned.contains(id);
+        let missed = applied.iter().flat_map(|_| missed).map(|(_, id)| id).filter(is_other);
+        let changed = server
+            .chains
+            .union(&self.table.abandoned)
+            .chain(missed)
+            .filter(|&&id| self.table.has_changed_since(id, known));
+        changed.map(|&id| self.table[id].record.chain()).collect()
     }
 
     /// Stops renewing a member's lease, and says whether the lease is over.
     pub(super) fn withhold(&mut self, chain: ChainId, membership: Membership) -> bool {
-        let target = &self.fleet.targets[&membership.target];
-        if membership.drive_incarnation != target.record.drive_incarnation && target.report.failure.is_none()
-            || !self.fleet.is_present(target)
-        {
-            // The process that took the membership has been replaced, and its successor is granted nothing
-            // yet.
-            return true;
+        if !self.is_replaced(membership) {
+            let covered_until = self.fleet.host(membership.target).lease_until;
+            let from_now = Withheld { after_serial: self.grant_serial, covered_until };
+            self.fleet.target_mut(membership.target).withheld.entry(chain).or_insert(from_now);
         }
-        let server = self.fleet.host(membership.target);
-        let applied = server.applied.filter(|applied| applied.term == self.term);
-        let from_now = Withheld { after_serial: self.grant_serial, covered_until: server.lease_until };
-        let withheld = *self.fleet.target_mut(membership.target).withheld.entry(chain).or_insert(from_now);
-        self.now >= withheld.covered_until
-            || applied.is_some_and(|applied| applied.serial > withheld.after_serial)
+        self.has_lease_ended(chain, membership)
+    }
+
+    /// The process that took the membership has been replaced, and its successor is granted nothing yet.
+    pub(super) fn is_replaced(&self, membership: Membership) -> bool {
+        let target = &self.fleet.targets[&membership.target];
+        membership.drive_incarnation != target.record.drive_incarnation && target.report.failure.is_none()
+            || !self.fleet.is_present(target)
+    }
+
+    pub(super) fn has_lease_ended(&self, chain: ChainId, membership: Membership) -> bool {
+        let withheld = self.fleet.targets[&membership.target].withheld.get(&chain);
+        self.is_replaced(membership)
+            || self.has_handed_back(chain, membership)
+            || withheld.is_some_and(|withheld| self.now >= withheld.covered_until)
+    }
+
+    /// Whether the server has applied a grant that withholds the replica.
+    pub(super) fn has_handed_back(&self, chain: ChainId, membership: Membership) -> bool {
+        let withheld = self.fleet.targets[&membership.target].withheld.get(&chain);
+        let applied = self.fleet.host(membership.target).applied.filter(|applied| applied.term == self.term);
+        withheld.zip(applied).is_some_and(|(withheld, applied)| applied.serial > withheld.after_serial)
     }
 
     /// Resumes renewing a member's lease. No batch may be removing that member.

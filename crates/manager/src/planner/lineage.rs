@@ -47,6 +47,11 @@ impl Lineages {
 }
 
 impl Planner {
+    /// The revision that this term began with.
+    fn inherited_revision(&self) -> u64 {
+        self.inherited_changes.last().map_or(0, |it| it.0)
+    }
+
     /// Why this manager must stop, if it must. From then on it plans nothing and grants nothing.
     pub fn wrong_store(&self) -> Option<&str> {
         self.lineages.wrong_store.as_deref()
@@ -122,7 +127,7 @@ impl Planner {
     /// The number of the chain's next version. The store may have lost its last versions before any drive recorded them, and
     /// a client that knows one ignores every version up to it. So a term does not use the numbers that those may have had.
     pub(super) fn version_after(&self, chain: &ChainRecord) -> ChainVersion {
-        let is_inherited = (1..=self.inherited_revision).contains(&chain.revision);
+        let is_inherited = (1..=self.inherited_revision()).contains(&chain.revision);
         ChainVersion(chain.version.0 + 1 + if is_inherited { VERSIONS_SKIPPED_BY_A_TERM } else { 0 })
     }
 
@@ -239,7 +244,7 @@ impl Planner {
         let has_served = report.lineage.is_some() || report.inventory.iter().flatten().next().is_some();
         // A drive that returns late has had no grant in this term, however far the table has come in it.
         let has_reported = self.lineages.reported.contains_key(&report.id);
-        let revision = if has_reported { self.table.revision() } else { self.inherited_revision };
+        let revision = if has_reported { self.table.revision() } else { self.inherited_revision() };
         let is_ahead =
             |lineage: Lineage| lineage.lineage_id == self.lineages.lineage_id && lineage.revision > revision;
         if self.table.revision() == 0 && has_served {

@@ -334,6 +334,9 @@ impl Planner {
         let members = self.conditions(chain);
         let leases_out =
             members.iter().filter(|&&(membership, _)| !self.withhold(chain.id, membership)).count();
+        if !self.is_bound(chain, successor) && !self.have_promises_ended(chain) {
+            return true;
+        }
         if leases_out == 0 {
             let is_suspect = self.is_unproven_under(chain, successor);
             let is_joiner = chain.joiner.is_some_and(|(joiner, _)| joiner.target == successor);

@@ -44,10 +44,13 @@
 //! | `disposal` | Decides when a copy may be discarded, or a damaged drive reformatted |
 //! | `admin` | Checks and records operators' orders |
 //! | `trust` | Brings a chain back, on the operator's order, from copies that may not be current |
+//! | `promises` | Makes such an order wait while the chain's members may be serving without the manager |
 //! | `departures` | Records until when each copy that has left its chain was current |
+//! | `settled` | Records which writes a drive cannot have lost in a power cut |
 //! | `rollbacks` | Records and announces that a chain has resumed from copies that may be behind |
 //! | `upgrade` | Tracks the nodes' releases, and raises the format level |
 //! | `status` | Builds the status, and the pages of the chain table that clients fetch |
+//! | `unusual` | Finds the few chains that the status must look at |
 //! | `standby` | Tracks heartbeats on a standby, so that it detects failures sooner once it leads |
 //! | `rebuild` | Recreates lost records for `catena restore table` |
 //!
@@ -55,7 +58,7 @@
 //!
 //! - No answer shows a change before the change is committed.
 //! - A member leaves a chain only after its lease has expired or been handed back. From that decision on, no
-//!   grant covers the member (`leases`).
+//!   grant covers the member (`leases`). It may still serve on promises, but then no write bypasses it (`promises`).
 //! - Once a server's incarnation is recorded, no earlier incarnation holds a lease (`admission`). The new one
 //!   gets no lease while a chain still relies on what the old one held in memory.
 //! - Every member and heir has all the data that any client has read or had acknowledged (`membership`,
@@ -71,7 +74,9 @@ mod admin;
 mod admission;
 mod departures;
 mod disposal;
+mod domains;
 mod fleet;
+mod invariants;
 mod joins;
 mod leases;
 mod lineage;
@@ -79,12 +84,14 @@ mod lost_blocks;
 mod membership;
 mod placement;
 mod progress;
+mod promises;
 mod rebuild;
 mod reconcile;
 mod record;
 mod reorder;
 mod rollbacks;
 mod room;
+mod settled;
 mod space;
 mod standby;
 mod status;
@@ -92,6 +99,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod trust;
+mod unusual;
 mod upgrade;
 
 use std::cmp::Reverse;
@@ -123,12 +131,18 @@ const BATCH_RECORDS: usize = 2048;
 const BATCH_BYTES: usize = catena_store::MAX_BATCH_BYTES / 2;
 /// A batch would hold few chains if the review of each added this much.
 const LARGE_REVIEW_BYTES: usize = 4096;
-/// How long a chain keeps priority after a client asks for it. A client whose call is stuck asks several
-/// times in this span.
-const AWAITED_FOR: Duration = Duration::from_millis(500);
+/// A rack's servers count as dead one after another, within about this time. Batches are short meanwhile, so that the
+/// evictions that calls await neither queue behind a long commit nor are part of one.
+const DEATHS_SPREAD: Duration = Duration::from_millis(200);
+const SHORT_BATCH_RECORDS: usize = 256;
+/// How long a chain keeps priority after a client asks for it. A client whose call is stuck asks again
+/// within this span.
+const AWAITED_FOR: Duration = Duration::from_secs(1);
 
 /// The number of chains that one scan reviews for work that is not urgent.
 const SCAN_CHAINS: usize = 1024;
+/// With more targets, they are judged only at every second scan, and so on, which leaves time for heartbeats.
+const TARGETS_JUDGED_PER_SCAN: usize = 4096;
 
 /// The cluster's replication policy and timeouts. Every manager of a cluster must have the same settings.
 #[derive(Clone, Debug)]
@@ -158,7 +172,7 @@ impl Default for Settings {
             min_copies: 2,
             expect_servers: None,
             rebuild_after: Duration::from_secs(600),
-            lease: Duration::from_secs(2),
+            lease: catena_types::lease_times::STORAGE_LEASE,
             chains_per_target: 32,
             reorder_after: Duration::from_secs(10),
         }
@@ -176,8 +190,8 @@ pub struct Planner {
     table: Table,
     lineages: Lineages,
     upgrade: Upgrade,
-    /// The revision that this term began with.
-    inherited_revision: u64,
+    /// Each chain, by the revision that it had when this term began.
+    inherited_changes: Vec<(u64, ChainId)>,
     grant_serial: u64,
     registrations: BTreeMap<String, Registration>,
     orders: BTreeMap<TargetId, Intent>,
@@ -192,6 +206,7 @@ pub struct Planner {
     resolving: BTreeMap<ChainId, Resolution>,
     skipped: BTreeMap<ChainId, Vec<(catena_types::Version, catena_types::Version)>>,
     departures: BTreeMap<TargetId, departures::Departures>,
+    settled: BTreeMap<TargetId, departures::Departures>,
     rollbacks: BTreeMap<ChainId, rollbacks::Rollbacks>,
     /// What the review that is in progress has found.
     resumptions: Vec<rollbacks::Resumption>,
@@ -211,6 +226,7 @@ pub struct Planner {
     /// Chains that calls are stuck on, and when a client last said so.
     awaited: BTreeMap<ChainId, Moment>,
     scan_cursor: usize,
+    scans: usize,
     commit_sequence_cursor: TargetId,
     next_scan: Moment,
     next_maintenance: Moment,
@@ -219,6 +235,7 @@ pub struct Planner {
     /// The number of chains to reach, while they are being made.
     growing_to: usize,
     last_arrival: Moment,
+    short_batches_until: Moment,
     last_chain_change: Moment,
     in_flight: Option<Batch>,
 }
@@ -273,7 +290,7 @@ impl Planner {
             table: Table::default(),
             lineages: Lineages::default(),
             upgrade: Upgrade::new(now),
-            inherited_revision: 0,
+            inherited_changes: Vec::new(),
             grant_serial: 0,
             registrations: BTreeMap::new(),
             orders: BTreeMap::new(),
@@ -282,6 +299,7 @@ impl Planner {
             proven_successors: BTreeMap::new(),
             resolving: BTreeMap::new(),
             departures: BTreeMap::new(),
+            settled: BTreeMap::new(),
             skipped: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
             resumptions: Vec::new(),
@@ -296,12 +314,14 @@ impl Planner {
             watch_cursor: ChainId::default(),
             awaited: BTreeMap::new(),
             scan_cursor: 0,
+            scans: 0,
             commit_sequence_cursor: TargetId::default(),
             next_scan: now,
             next_maintenance: now,
             round: 0,
             growing_to: 0,
             last_arrival: now,
+            short_batches_until: now,
             last_chain_change: now,
             in_flight: None,
         };
@@ -313,7 +333,8 @@ impl Planner {
             }
             planner.apply(record);
         }
-        planner.inherited_revision = planner.table.revision();
+        planner.fleet.sort();
+        planner.inherited_changes = planner.table.changed_since(0).map(|it| (it.revision, it.id)).collect();
         planner.update_advice();
         planner
     }
@@ -372,15 +393,23 @@ impl Planner {
         self.grow(&mut batch);
         if self.now >= self.next_scan {
             self.next_scan = self.now + self.settings.lease / 20;
-            self.evaluate_suspects();
-            self.update_advice();
-            self.scan(&mut batch);
+            self.scans += 1;
+            if self.scans.is_multiple_of(1 + self.fleet.targets.len() / TARGETS_JUDGED_PER_SCAN) {
+                self.evaluate_suspects();
+                self.update_advice();
+            }
+            if self.now >= self.short_batches_until {
+                self.scan(&mut batch);
+            }
         }
         if self.now >= self.next_maintenance {
             self.next_maintenance = self.now + Duration::from_secs(1);
             self.maintain(&mut batch);
         }
         self.begin_era(&mut batch);
+        if catena_types::checks_invariants() {
+            self.check_invariants(&batch);
+        }
 
         let changes: Vec<Change> =
             batch.records.iter().map(|(&key, record)| Change { key, record: record.clone() }).collect();
@@ -399,9 +428,11 @@ impl Planner {
                 (Some(record), _) => self.apply(record),
                 (None, Key::Skipped(chain)) => _ = self.skipped.remove(&chain),
                 (None, Key::Departures(target)) => _ = self.departures.remove(&target),
+                (None, Key::Settled(target)) => _ = self.settled.remove(&target),
                 (None, _) => self.fleet.remove(key),
             }
         }
+        self.fleet.sort();
         for (server, heartbeat) in batch.admitted {
             self.finish_admission(server, &heartbeat);
         }
@@ -427,6 +458,7 @@ impl Planner {
             Record::ForgottenVolumes(volumes) => self.lineages.forgotten = volumes,
             Record::FormatLevel(level) => self.upgrade.level = level,
             Record::Departures(target, departures) => _ = self.departures.insert(target, departures),
+            Record::Settled(target, moments) => _ = self.settled.insert(target, moments),
             Record::Skipped(chain, runs) => _ = self.skipped.insert(chain, runs),
             Record::Rollbacks(chain, rollbacks) => _ = self.rollbacks.insert(chain, rollbacks),
             Record::Preallocated(volume, bytes) => self.claims.apply_stored(volume, bytes, self.now),
@@ -441,6 +473,7 @@ impl Planner {
 
     fn notice_deaths(&mut self) {
         for server in self.fleet.declare_deaths(!self.registrations.is_empty()) {
+            self.short_batches_until = self.now + DEATHS_SPREAD;
             self.watch_server(server);
         }
     }
@@ -467,7 +500,9 @@ impl Planner {
         let round_robin =
             self.watched.range(self.watch_cursor..).chain(self.watched.range(..self.watch_cursor));
         for id in round_robin.copied().take(2 * BATCH_RECORDS).collect::<Vec<_>>() {
-            if batch.is_full() {
+            if batch.is_full()
+                || self.now < self.short_batches_until && batch.records.len() >= SHORT_BATCH_RECORDS
+            {
                 break;
             }
             self.watch_cursor = ChainId(id.0 + 1);
@@ -516,7 +551,7 @@ impl Planner {
     /// Works out one chain's next version, if it needs one. Given the emptiest target, it also rebalances.
     fn review(&mut self, id: ChainId, emptiest: Option<TargetId>, batch: &mut Batch) {
         let mut next = self.table[id].record.clone();
-        if self.abandoning.remove(&id) && self.check_lost(&next).is_ok() {
+        if self.abandoning.remove(&id) && self.check_lost(&next).is_ok() && self.have_promises_ended(&next) {
             let ChainRecord { version, revision, min_copies, .. } = next;
             next =
                 ChainRecord { id, version, revision, min_copies, abandoned: true, ..ChainRecord::default() };

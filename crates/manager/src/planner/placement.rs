@@ -19,6 +19,9 @@ use super::record::{ChainRecord, Membership};
 use super::{Batch, Planner};
 
 const SAMPLE_TARGETS: usize = 48;
+/// Among this many servers a target shares chains with few, so a few equals are enough to choose from.
+const MANY_SERVERS: usize = 500;
+const TIES_AMONG_MANY_SERVERS: usize = 3;
 
 /// Making a chain costs a few samples, so fewer go into a batch than it could hold.
 const NEW_CHAINS_PER_BATCH: usize = 256;
@@ -124,7 +127,7 @@ impl Planner {
         let is_repair = join.is_some() && chain.outgoing.is_none();
         let rank = |target: &Target| {
             // What is left of an interrupted join need not be copied again.
-            let is_new = target.report.chain_inventory(chain.id).is_none();
+            let is_new = join.is_none() || target.report.chain_inventory(chain.id).is_none();
             // A rebuild lasts as long as its busiest drive.
             let traffic = if is_repair { target.usage.repair_bytes } else { 0 };
             (
@@ -133,8 +136,6 @@ impl Planner {
                 is_new,
                 traffic,
                 fullness(target, 1),
-                self.overlap(chain, target),
-                mix(seed, target.record.id.0),
             )
         };
         let has_room = |target: &Target| {
@@ -154,8 +155,17 @@ impl Planner {
         let list = &self.fleet.target_list;
         let sample =
             (0..SAMPLE_TARGETS as u64).map(|step| &list[(mix(seed, step) % list.len() as u64) as usize]);
+        let max_ties =
+            if self.fleet.servers.len() < MANY_SERVERS { usize::MAX } else { TIES_AMONG_MANY_SERVERS };
         let best = |ids: &mut dyn Iterator<Item = &TargetId>| {
-            ids.map(|id| &self.fleet.targets[id]).filter(is_fit).min_by_key(|target| rank(target))
+            // Whether a target is fit, and its overlap, cost far more to learn than its rank.
+            let mut ranked =
+                Vec::from_iter(ids.map(|id| &self.fleet.targets[id]).map(|target| (rank(target), target)));
+            ranked.sort_unstable_by_key(|it| it.0);
+            ranked.chunk_by(|one, other| one.0 == other.0).find_map(|equals| {
+                let fit = equals.iter().map(|it| it.1).filter(is_fit).take(max_ties);
+                fit.min_by_key(|target| (self.overlap(chain, target), mix(seed, target.record.id.0)))
+            })
         };
         if list.len() <= SAMPLE_TARGETS {
             return best(&mut list.iter());
@@ -172,7 +182,7 @@ impl Planner {
                 && chain.joiner.is_none()
                 && !emptiest.has_ample_room(chain.id, self.fleet.size_of(chain).unwrap_or(0))
         };
-        let waiting = self.table.records().filter(waits).count();
+        let waiting = self.table.unsettled_records().filter(waits).count();
         (waiting > 0).then(|| {
             format!("{waiting} chains wait for room before they are repaired: delete files, or add drives.")
         })

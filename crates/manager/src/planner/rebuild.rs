@@ -73,7 +73,7 @@ impl TableRebuild {
                 // The drive may have gone back in time since the backup.
                 // Each volume's leader reports its own.
                 Record::Preallocated(..) => {}
-                Record::Departures(..) | Record::Skipped(..) => {}
+                Record::Departures(..) | Record::Settled(..) | Record::Skipped(..) => {}
             }
         }
         rebuild.discard_tokens_of_unproven(&holders);
@@ -95,15 +95,10 @@ impl TableRebuild {
     /// Takes in a heartbeat that lists its drives' chains. Returns whether it is the first such heartbeat
     /// from that server.
     pub fn hear(&mut self, heartbeat: &Heartbeat) -> bool {
-        // The previous release lists no chains for a failed drive, which then counts as missing.
-        let mut heartbeat = heartbeat.clone();
-        let count = heartbeat.targets.len();
-        heartbeat.targets.retain(|report| report.chains.is_some() || report.failure.is_none());
-        if heartbeat.targets.iter().any(|report| report.chains.is_none())
-            || heartbeat.targets.is_empty() && count > 0
-        {
+        if heartbeat.targets.iter().any(|report| report.chains.is_none()) {
             return false;
         }
+        let mut heartbeat = heartbeat.clone();
         heartbeat.targets.retain(|report| report.lineage.is_none_or(|it| it.lineage_id == self.lineage_id));
         for report in &heartbeat.targets {
             report.chains.iter().flatten().for_each(|chain| self.learn(chain));
@@ -282,7 +277,8 @@ impl TableRebuild {
     }
 
     fn add_server(&mut self, heartbeat: &Heartbeat, backup: &BTreeMap<TargetId, TargetRecord>) {
-        let Heartbeat { server: name, domain, address, .. } = heartbeat.clone();
+        let Heartbeat { server: name, address, .. } = heartbeat.clone();
+        let domain = super::domains::spelling(heartbeat, self.servers.values());
         let unused = || ServerId(self.servers.values().map(|server| server.id.0 + 1).max().unwrap_or(0));
         let id = self.servers.get(&name).map_or_else(unused, |server| server.id);
         let was_granted = heartbeat.applied.is_some();
@@ -297,10 +293,7 @@ impl TableRebuild {
         };
         for report in Vec::from_iter(heartbeat.targets.iter().filter(|report| !has_moved(report))) {
             let (before, reported) = (backup.get(&report.id), TargetRecord::new(report, id, incarnation));
-            let is_in_backup = before.is_some_and(|it| {
-                (it.incarnation, it.open_sequence) == (heartbeat.incarnation, report.open_sequence)
-            });
-            let mut record = if was_granted && report.was_granted.unwrap_or(is_in_backup) {
+            let mut record = if was_granted && report.was_granted == Some(true) {
                 as_admitted(reported, before)
             } else {
                 as_awaiting_admission(reported, before)

@@ -31,6 +31,7 @@ pub enum Key {
     ForgottenVolumes,
     Preallocated(u16),
     Skipped(ChainId),
+    Settled(TargetId),
 }
 
 /// One entry in the manager's store. This is a stored format: a new layout must be a new variant, added at
@@ -56,6 +57,8 @@ pub enum Record {
     Preallocated(u16, u64),
     /// The runs of versions that a trusted chain lacked when it resumed. Needs `Feature::SkippedVersions`.
     Skipped(ChainId, Vec<(Version, Version)>),
+    /// Until when a target's copies were settled. Needs `Feature::SettledFiles`.
+    Settled(TargetId, Departures),
 }
 
 impl Record {
@@ -72,6 +75,7 @@ impl Record {
             Self::Volume(volume, _) => Key::Volume(*volume),
             Self::FormatLevel(_) => Key::FormatLevel,
             Self::Departures(target, _) => Key::Departures(*target),
+            Self::Settled(target, _) => Key::Settled(*target),
             Self::Skipped(chain, _) => Key::Skipped(*chain),
             Self::Rollbacks(chain, _) => Key::Rollbacks(*chain),
             Self::ForgottenVolumes(_) => Key::ForgottenVolumes,
@@ -95,7 +99,9 @@ pub fn first_misfit(records: &[Record]) -> Option<Key> {
                     && chain.is_possible()
                     && chain.targets().all(|target| keys.contains(&Key::Target(target)))
             }
-            Record::Departures(target, _) => keys.contains(&Key::Target(*target)),
+            Record::Departures(target, _) | Record::Settled(target, _) => {
+                keys.contains(&Key::Target(*target))
+            }
             Record::Server(_)
             | Record::LineageId(_)
             | Record::Volume(..)
@@ -267,6 +273,22 @@ pub enum AbsenteeStage {
 }
 
 impl ChainRecord {
+    /// Whether the chain has `copies` members, and its record says nothing else.
+    pub(super) fn is_settled(&self, copies: u8) -> bool {
+        let Self { id, version, revision, min_copies, .. } = *self;
+        self.members.len() == usize::from(copies)
+            && min_copies <= copies
+            && *self
+                == Self {
+                    id,
+                    version,
+                    revision,
+                    min_copies,
+                    members: self.members.clone(),
+                    ..Self::default()
+                }
+    }
+
     pub fn chain(&self) -> Chain {
         Chain {
             id: self.id,

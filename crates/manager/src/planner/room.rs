@@ -84,6 +84,7 @@ impl Planner {
         let is_superseded =
             |&(later, at): &(RoomClaim, Moment)| later.term > claim.term && now - at < CLAIM_LIFETIME;
         let is_superseded = self.claims.latest.get(&claim.volume).is_some_and(is_superseded);
+        self.survey_if_due();
         let Some(age) = self.survey.age(now).filter(|_| !is_superseded) else { return Response::NotYet };
         let volumes = self.volumes();
         self.claims.expire(&volumes, now);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use catena_types::Moment;
 use catena_types::heartbeat::reserve_bytes;
 use catena_types::sabotage::Bug;
+use rustc_hash::FxHashMap;
 
 use super::Planner;
 use super::fleet::Target;
@@ -48,7 +49,7 @@ impl Planner {
         }
         let works = |target: &&Target| self.fleet.is_present(target) && target.report.failure.is_none();
         let drives = Vec::from_iter(self.fleet.targets.values().filter(works));
-        let positions: HashMap<_, _> =
+        let positions: FxHashMap<_, _> =
             drives.iter().zip(0..).map(|(drive, at)| (drive.record.id, at)).collect();
         let (capacities, mut free) = usable_bytes(&drives);
         let mut chains: Vec<Vec<usize>> = Vec::with_capacity(self.table.len());

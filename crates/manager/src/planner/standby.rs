@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_types::Moment;
+use catena_types::heartbeat::MAX_NAME_BYTES;
 
-use super::admission::{MAX_NAME_BYTES, MAX_REGISTRATIONS};
+use super::admission::MAX_REGISTRATIONS;
 
 /// After a longer gap the standby was paused or starved of CPU, so missing heartbeats prove nothing.
 const MAX_GAP: Duration = Duration::from_millis(250);
+const REPEATED_WITHIN: Duration = Duration::from_secs(1);
 
 /// When a standby last had a heartbeat from each server. [`Planner::inherit`](super::Planner::inherit) takes
 /// it over at the start of a term.
@@ -30,14 +32,16 @@ impl StandbyLiveness {
         self.awake = Some((unbroken.map_or(now, |(since, _)| since), now));
     }
 
-    /// Records a heartbeat from the named server.
-    pub fn hear(&mut self, server: &str, now: Moment) {
+    /// Records a heartbeat from the named server. Returns whether it closely follows another.
+    pub fn hear(&mut self, server: &str, now: Moment) -> bool {
         if self.heard_at.len() >= MAX_REGISTRATIONS {
             *self = Self::default();
         }
-        if server.len() <= MAX_NAME_BYTES {
-            self.heard_at.insert(server.into(), now);
-        }
+        server.len() <= MAX_NAME_BYTES
+            && self
+                .heard_at
+                .insert(server.into(), now)
+                .is_some_and(|earlier| now - earlier <= REPEATED_WITHIN)
     }
 
     /// How long a server has been silent, counting from no earlier than `since`, when it had reason to call

@@ -47,6 +47,7 @@ impl Planner {
             chain_count: self.table.len() as u32,
             chains: self.table.changed_since(since).map(|record| PackedChain::new(&record.chain())).collect(),
             numbered: None,
+            numbered_advice: None,
             avoid: self.overview.avoid.clone(),
             slow: self.overview.slow.clone(),
             space: self.overview.space,
@@ -148,7 +149,9 @@ impl Planner {
         let total = (self.table.len() - self.table.abandoned.len()) as u32 + unmade;
         let mut health = ChainHealth { total, unavailable: unmade, ..ChainHealth::default() };
         let (mut unavailable, mut copies) = (Vec::new(), self.copies_of_stranded_chains());
-        for chain in self.table.records().filter(|chain| !chain.abandoned) {
+        let unusual = self.unusual_chains();
+        health.healthy = (self.table.len() - unusual.len()) as u32;
+        for chain in unusual.filter(|chain| !chain.abandoned) {
             let serving =
                 chain.members.iter().filter(|&&membership| self.fleet.is_serving(membership)).count();
             if serving == 0 {
@@ -171,13 +174,13 @@ impl Planner {
     }
 
     fn unproven(&self) -> impl Iterator<Item = UnprovenChain> {
-        self.table.records().filter_map(|chain| self.unproven_chain(chain))
+        self.unusual_chains().filter_map(|chain| self.unproven_chain(chain))
     }
 
     fn work(&self) -> BTreeMap<ActivityKind, Work> {
         let mut work: BTreeMap<ActivityKind, Work> = BTreeMap::new();
         let copies = usize::from(self.settings.copies);
-        for chain in self.table.records().filter(|chain| !chain.members.is_empty()) {
+        for chain in self.unusual_chains().filter(|chain| !chain.members.is_empty()) {
             let is_draining = |target| self.fleet.targets[&target].record.intent == Intent::Drain;
             let (kind, missing) =
                 match chain.members.iter().filter(|membership| is_draining(membership.target)).count() {
@@ -309,6 +312,7 @@ impl Planner {
     fn warnings(&self) -> Vec<String> {
         let mut warnings = Vec::from_iter(self.rollback_warning());
         warnings.extend(self.possible_rollback_warning());
+        warnings.extend(self.silent_chains_warning());
         if self.table.len() == 0 {
             warnings.extend(
                 self.obstacle_to_growth().map(|reason| format!("The cluster has not formed: {reason}.")),
@@ -320,7 +324,8 @@ impl Planner {
                 format!("{} cannot use drive {number}, at {directory}: {problem}", server.record.name)
             }));
         }
-        let reconciling = self.table.records().filter(|chain| !chain.unreconciled.is_empty()).count();
+        let reconciling =
+            self.table.unsettled_records().filter(|chain| !chain.unreconciled.is_empty()).count();
         if reconciling > 0 {
             warnings.push(format!(
                 "{reconciling} chains lost all their members at once, and wait to compare their copies. Start the \
@@ -337,6 +342,7 @@ impl Planner {
         }
         warnings.extend(self.repair_room_warning());
         warnings.extend(self.shared_domain_warning());
+        warnings.extend(super::domains::warnings(self.fleet.servers.values().map(|server| &server.record)));
         warnings.extend(self.faulty_parts().map(|part| format!("Faulty: {}: {}.", part.name, part.reason)));
         if self.fleet.are_evictions_postponed()
             && !self.fleet.servers.values().any(|server| self.fleet.answers(server))

@@ -5,13 +5,19 @@ use std::ops::{Bound, Index, IndexMut};
 
 use catena_types::{ChainId, Moment, TargetId};
 
-use super::record::ChainRecord;
+use super::record::{ChainRecord, Membership};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Table {
     entries: Vec<Entry>,
     by_revision: BTreeMap<u64, ChainId>,
+    /// Each entry's revision again, small enough for the processor's cache. A heartbeat reads hundreds.
+    revisions: Vec<u64>,
     pub abandoned: BTreeSet<ChainId>,
+    /// The chains of which each incarnation of each drive is a member, if any.
+    pub by_member: BTreeMap<(TargetId, u32), BTreeSet<ChainId>>,
+    /// See [`ChainRecord::is_settled`].
+    pub unsettled: BTreeSet<ChainId>,
     /// See [`ChainRecord::waits_for_room`].
     pub waiting_for_room: BTreeSet<ChainId>,
 }
@@ -25,6 +31,8 @@ pub(super) struct Entry {
     pub reconciling_since: Option<Moment>,
     /// The joiners that have given up lately, and when each may try again.
     pub barred: BTreeMap<TargetId, Moment>,
+    /// When the last promise at this version or an earlier one ends, if an order has had to find that out.
+    pub promises_end: Option<Moment>,
 }
 
 impl Table {
@@ -44,6 +52,14 @@ impl Table {
         self.entries.iter().map(|entry| &entry.record)
     }
 
+    pub fn unsettled_records(&self) -> impl Iterator<Item = &ChainRecord> {
+        self.unsettled.iter().map(|&id| &self[id].record)
+    }
+
+    pub fn has_changed_since(&self, id: ChainId, revision: u64) -> bool {
+        self.revisions[id.0 as usize] > revision
+    }
+
     /// Oldest change first.
     pub fn changed_since(&self, revision: u64) -> impl Iterator<Item = &ChainRecord> {
         self.by_revision.range(after(revision)).map(|(_, &id)| &self[id].record)
@@ -53,7 +69,12 @@ impl Table {
         let is_short = record.members.len() < usize::from(copies);
         let is_reconciling = !record.unreconciled.is_empty();
         self.by_revision.insert(record.revision, record.id);
+        self.revisions.resize(self.len().max(record.id.0 as usize + 1), 0);
+        self.revisions[record.id.0 as usize] = record.revision;
         self.abandoned.extend(record.abandoned.then_some(record.id));
+        self.index_members(&record);
+        self.unsettled.remove(&record.id);
+        self.unsettled.extend((!record.is_settled(copies)).then_some(record.id));
         self.waiting_for_room.remove(&record.id);
         self.waiting_for_room.extend(record.waits_for_room().then_some(record.id));
         if let Some(entry) = self.entries.get_mut(record.id.0 as usize) {
@@ -61,12 +82,26 @@ impl Table {
             self.by_revision.remove(&entry.record.revision);
             entry.short_since = is_short.then(|| entry.short_since.unwrap_or(now));
             entry.reconciling_since = is_reconciling.then(|| entry.reconciling_since.unwrap_or(now));
+            entry.promises_end = None;
             entry.record = record;
         } else {
             assert_eq!(record.id.0 as usize, self.entries.len(), "chains are numbered without gaps");
             let (short_since, reconciling_since) = (is_short.then_some(now), is_reconciling.then_some(now));
-            self.entries.push(Entry { record, short_since, reconciling_since, barred: BTreeMap::new() });
+            let (barred, promises_end) = Default::default();
+            self.entries.push(Entry { record, short_since, reconciling_since, barred, promises_end });
         }
+    }
+
+    fn index_members(&mut self, next: &ChainRecord) {
+        let key = |member: &Membership| (member.target, member.drive_incarnation);
+        for key in self.entries.get(next.id.0 as usize).iter().flat_map(|it| &it.record.members).map(key) {
+            if self.by_member.get_mut(&key).is_some_and(|ids| ids.remove(&next.id) && ids.is_empty()) {
+                self.by_member.remove(&key);
+            }
+        }
+        next.members
+            .iter()
+            .for_each(|member| _ = self.by_member.entry(key(member)).or_default().insert(next.id));
     }
 }
 

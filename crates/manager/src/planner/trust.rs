@@ -162,13 +162,15 @@ impl Planner {
             !chain.is_suspect
                 && chain.holders().any(|it| is_up(it.target) && self.is_proven(chain, it.target))
         };
+        let unusual = self.unusual_chains();
+        let has_usual_chains = unusual.len() < self.table.len();
         let (proven, others): (Vec<_>, Vec<_>) =
-            self.table.records().filter(|chain| !chain.abandoned).partition(has_proof);
+            unusual.filter(|chain| !chain.abandoned).partition(has_proof);
         let can_be_trusted = |chain: &&ChainRecord| {
             chain.members.iter().any(|member| is_up(member.target))
                 || other_holders(chain).any(|copy| self.is_usable(copy))
         };
-        if !proven.is_empty() && !others.iter().any(can_be_trusted) {
+        if (has_usual_chains || !proven.is_empty()) && !others.iter().any(can_be_trusted) {
             return Vec::new();
         }
         let away = others.into_iter().flat_map(|chain| {
@@ -181,7 +183,7 @@ impl Planner {
 
     /// For each chain that is stranded, the drives that are up and have chunks of it.
     pub(super) fn copies_of_stranded_chains(&self) -> BTreeMap<ChainId, Vec<TargetId>> {
-        let stranded = self.table.records().filter(|chain| self.is_stranded(chain));
+        let stranded = self.unusual_chains().filter(|chain| self.is_stranded(chain));
         let mut copies = BTreeMap::from_iter(stranded.map(|chain| (chain.id, Vec::new())));
         if copies.is_empty() {
             return copies;

@@ -13,14 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use catena_types::heartbeat::Heartbeat;
+use catena_types::heartbeat::{Heartbeat, MAX_NAME_BYTES};
 use catena_types::{FormatLevel, Moment, Release};
 use catena_wire::manager::{Response, ServiceKind};
 use catena_wire::upgrade::{
     NodeKind, NodeRelease, RELEASE_REPORT_LIFETIME, ReleaseReport, Releases, Reporter,
 };
 
-use super::admission::MAX_NAME_BYTES;
 use super::fleet::Server;
 use super::record::Record;
 use super::{Batch, Planner};
@@ -163,7 +162,8 @@ impl Planner {
         let storage = members.map(|server| self.storage_release(server));
         let mut nodes: Vec<_> = self.reported().chain(storage).chain(self.unheard()).collect();
         nodes.sort_by_key(|node| node.kind);
-        Releases { format_level: self.upgrade.level, nodes }
+        let has_bare_crcs = self.fleet.targets.values().any(|target| target.report.had_bare_crcs);
+        Releases { format_level: self.upgrade.level, nodes, has_bare_crcs }
     }
 
     /// Whether the server is up, or has a drive that is expected back.

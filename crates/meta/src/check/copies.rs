@@ -30,6 +30,7 @@ pub struct Inspector<'a> {
 pub struct Scan {
     pub chunks: u64,
     pub copies: u64,
+    pub copies_with_crcs: u64,
     pub flaws: BTreeMap<(Flaw, ChunkId), Vec<TargetId>>,
 }
 
@@ -50,6 +51,8 @@ impl Inspector<'_> {
                     see(&copies[0].1);
                     scan.chunks += 1;
                     scan.copies += copies.len() as u64;
+                    let has_crcs = |copy: &ChunkCopy| copy.length > 0 && copy.check_kind == CheckKind::Crc;
+                    scan.copies_with_crcs += copies.iter().filter(|(_, copy)| has_crcs(copy)).count() as u64;
                 }
                 if let Some(targets) = self.divergent_members(chain, &copies, pages.len())? {
                     scan.flaws.insert((Flaw::Divergent, chunk), targets);

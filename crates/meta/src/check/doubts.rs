@@ -5,6 +5,7 @@
 //! was not written in between. For a frozen chunk, the earlier state is enough.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Epoch, FilePart, InodeId, Place, Run};
 use catena_wire::meta::VolumeId;
@@ -69,6 +70,13 @@ impl Contents {
             tree.verdict(chain, chunk).doubts(version.chain, length)
                 && (!tree.orphans.contains(&chunk.inode) || tree.layouts_using(chunk.inode).nth(1).is_some())
         })
+    }
+
+    /// The bytes of a file that a chunk in doubt would hold if it were not short. They may be a gap, or lost appends.
+    pub fn bytes_past_end(&self, &ChunkCopy { chunk, length, .. }: &ChunkCopy) -> Option<Range<u64>> {
+        let expected = self.trees.get(&VolumeId::of(chunk.inode))?.published_length(chunk)?;
+        let start = chunk.index * u64::from(CHUNK_BYTES);
+        (length < expected).then(|| start + u64::from(length)..start + u64::from(expected))
     }
 
     pub fn looks_short(&self, copy: &ChunkCopy) -> bool {

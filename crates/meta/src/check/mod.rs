@@ -20,6 +20,7 @@ mod state;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::Result;
@@ -85,6 +86,9 @@ pub struct Finding {
     /// all of its chunks are counted.
     pub chunks: u64,
     pub example: Option<Site>,
+    /// For chunks in doubt: the file's bytes that lie past their ends. Once accepted, those may read as zeros.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub absent_bytes: Vec<Range<u64>>,
 }
 
 /// Where a flawed chunk is stored.
@@ -102,6 +106,8 @@ pub struct Report {
     pub inodes: u64,
     pub chunks: u64,
     pub copies: u64,
+    /// Those whose blocks still have CRCs, and so cannot be compared by their hashes.
+    pub copies_with_crcs: u64,
     pub findings: Vec<Finding>,
     /// Chains that did not answer, and why. Nothing is known of their chunks.
     pub unchecked: BTreeMap<ChainId, String>,
@@ -206,12 +212,14 @@ impl Check<'_> {
             (Vec::from_iter(all.filter(|&it| self.covers(it, results))), AtomicUsize::new(0));
         let (inspector, progress, contents) = (self.inspector(), self.progress, &results.contents);
         let scans = in_parallel(&chains, THREADS, |&chain| {
-            let (mut scan, [mut unnamed, mut in_doubt, mut lost, mut short]) =
-                (Scan::default(), [const { Vec::new() }; 4]);
+            let (mut scan, mut in_doubt, [mut unnamed, mut lost, mut short]) =
+                (Scan::default(), Vec::new(), [const { Vec::new() }; 3]);
             let see = |copy: &ChunkCopy| {
                 let suspect = (chain, copy.chunk);
                 if expected.see(chain, copy.chunk) {
-                    in_doubt.extend(contents.is_in_doubt(chain, copy).then_some(suspect));
+                    in_doubt.extend(
+                        contents.is_in_doubt(chain, copy).then(|| (suspect, contents.bytes_past_end(copy))),
+                    );
                     lost.extend(contents.is_short_and_frozen(copy).then_some(suspect));
                     short.extend(contents.looks_short(copy).then_some(suspect));
                 } else {
@@ -220,17 +228,21 @@ impl Check<'_> {
             };
             let outcome = inspector.scan(chain, &mut scan, see);
             progress(format!("{} of {} chains", done.fetch_add(1, Relaxed) + 1, chains.len()));
-            (chain, scan, [unnamed, in_doubt, lost, short], outcome)
+            (chain, scan, in_doubt, [unnamed, lost, short], outcome)
         });
         let mut all_unnamed = Vec::new();
-        for (chain, scan, [unnamed, in_doubt, lost, short], outcome) in scans {
+        for (chain, scan, in_doubt, [unnamed, lost, short], outcome) in scans {
             results.report.chunks += scan.chunks;
             results.report.copies += scan.copies;
+            results.report.copies_with_crcs += scan.copies_with_crcs;
             results.report.unchecked.extend(outcome.err().map(|error| (chain, error.to_string())));
             scan.flaws
                 .into_iter()
                 .for_each(|((flaw, chunk), targets)| results.add(flaw, Site { chain, chunk, targets }));
-            in_doubt.into_iter().for_each(|suspect| results.add_chunk(Flaw::InDoubt, suspect));
+            for (suspect, absent) in in_doubt {
+                results.add_chunk(Flaw::InDoubt, suspect);
+                results.find(Flaw::InDoubt, suspect.1.inode).absent_bytes.extend(absent);
+            }
             lost.into_iter().for_each(|suspect| results.add_short(suspect));
             results.short.extend(short);
             all_unnamed.extend(unnamed);
@@ -313,6 +325,7 @@ impl Results {
             other_paths: Vec::new(),
             chunks: 0,
             example: None,
+            absent_bytes: Vec::new(),
         })
     }
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
+use catena_os::{Mutex, clock};
 use catena_types::TargetId;
 use catena_wire::conditions::{self, Health};
 use catena_wire::meta::VolumeId;
-use parking_lot::Mutex;
 
 use super::roster::Witness;
 
@@ -62,7 +62,7 @@ impl Absences {
                 volume = self.volume.0,
                 "going on without the witness {witness}, as an operator has ordered"
             );
-            self.dismissed_at.lock().insert(witness.target, Instant::now());
+            self.dismissed_at.lock().insert(witness.target, clock::now());
         }
     }
 
@@ -73,7 +73,7 @@ impl Absences {
 
     pub fn dismissed(&self) -> BTreeSet<TargetId> {
         let mut dismissed_at = self.dismissed_at.lock();
-        dismissed_at.retain(|_, at| at.elapsed() < DISMISSAL_LASTS);
+        dismissed_at.retain(|_, at| clock::since(*at) < DISMISSAL_LASTS);
         dismissed_at.keys().copied().collect()
     }
 }

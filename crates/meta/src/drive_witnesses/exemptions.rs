@@ -10,6 +10,7 @@ pub fn needs_witnesses(change: &Change, tree: &Tree) -> bool {
         Change::NextNumber(_)
         | Change::Session { .. }
         | Change::Silence { .. }
+        | Change::Address { .. }
         | Change::Outcome { .. }
         | Change::LockedMapping { .. }
         | Change::Locks { .. } => false,

@@ -9,7 +9,8 @@ use catena_types::{Moment, TargetId};
 use catena_wire::manager::ServerStatus;
 use catena_wire::meta::LogPosition;
 use catena_wire::storage::{Positions, Request, WITNESSES};
-use tokio::time::{sleep, timeout};
+use catena_wire::task;
+use catena_wire::task::{sleep, timeout};
 
 use super::fleet::{Fleet, witness};
 use super::roster::{Witness, unheard_quorum};
@@ -123,7 +124,7 @@ impl<F: Fn(LogPosition)> Hearing<'_, F> {
             witnesses.iter().for_each(|it| calls.start(it.target, it.address, request(it.target)));
             calls.answers_within(limit)
         };
-        let answers = tokio::task::spawn_blocking(ask_all).await?;
+        let answers = task::spawn_blocking(ask_all).await?;
         for &TermPosition { term_id, lineage } in answers.iter().flat_map(|(_, it)| &it.terms) {
             (self.remember)(LogPosition { lineage, term_id });
         }

@@ -19,6 +19,7 @@ mod hearing;
 mod recorder;
 mod roster;
 #[cfg(test)]
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 mod simulation;
 mod tracker;
 

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use catena_chunk_client::WitnessCalls;
+use catena_os::clock;
 use catena_store::Deposed;
 use catena_types::heartbeat::TermPosition;
 use catena_types::{Feature, Moment};
 use catena_wire::manager::{Status, TargetState};
 use catena_wire::meta::LogPosition;
-use catena_wire::runtime;
 use catena_wire::storage::Request;
-use tokio::time::sleep;
+use catena_wire::task::sleep;
 
 use super::roster::Witness;
 use super::tracker::{Action, Need, Tracker};
@@ -143,7 +143,7 @@ impl<'a> Recorder<'a> {
 
     fn save(&mut self) -> Result<(), Deposed> {
         let roster = self.tracker.roster();
-        self.term.leader.commit_blocking(roster.to_batch(), runtime().handle())?;
+        self.term.leader.commit_blocking(roster.to_batch())?;
         self.is_stored = true;
         if roster.former.is_empty() {
             let names = Vec::from_iter(roster.current.iter().map(|it| &*it.name)).join(", ");
@@ -180,9 +180,9 @@ pub async fn watch_fleet(
         {
             return Ok(());
         }
-        let due = Instant::now() + FLEET_INTERVAL_PER_DRIVE * status.targets().count() as u32;
+        let due = clock::now() + FLEET_INTERVAL_PER_DRIVE * status.targets().count() as u32;
         sleep(MIN_FLEET_INTERVAL).await;
-        while Instant::now() < due && term.is_witnessed() && term.absences.awaited().is_empty() {
+        while clock::now() < due && term.is_witnessed() && term.absences.awaited().is_empty() {
             sleep(MIN_FLEET_INTERVAL).await;
         }
     }

@@ -22,7 +22,7 @@ use catena_store::{Batch, Leader, Store};
 use catena_types::heartbeat::Lineage;
 use catena_types::{Epoch, Era, Feature, FormatLevel};
 use catena_wire::manager::{ANNOUNCE_INTERVAL, Admin, Request, Response};
-use catena_wire::meta::{BackupPage, Kind, Name, Reply, Serial, Unsynced, VolumeId};
+use catena_wire::meta::{BackupPage, Kind, Name, Serial, Unsynced, VolumeId};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::damage::BackupTime;
@@ -94,11 +94,6 @@ impl Image {
     pub fn add(&mut self, page: &BackupPage) -> Result<()> {
         self.origin.get_or_insert((page.lineage_id, page.epoch));
         page.segments.iter().try_for_each(|segment| self.reader.read(segment))
-    }
-
-    /// What the volume's leader would answer if asked for its grafts.
-    pub fn list_grafts(self) -> Reply {
-        self.into_tree().list_grafts()
     }
 
     pub(crate) fn into_tree(self) -> Tree {
@@ -209,7 +204,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     accepted.into_iter().flatten().for_each(|change| tree.apply(change));
     end_write_epochs(tree, era);
     record_unsynced_as_dropped(tree, era);
-    (tree.sessions, tree.outcomes, tree.locks, tree.proposals) = Default::default();
+    (tree.sessions, tree.addresses, tree.outcomes, tree.locks, tree.proposals) = Default::default();
     (tree.write_epochs, tree.overwritable, tree.writers, tree.reservations, tree.appending) =
         Default::default();
     tree.range_leases.clear();

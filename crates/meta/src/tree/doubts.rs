@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use catena_types::sabotage::Bug;
-use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, FilePart, Rollback};
+use catena_types::{CHUNK_BYTES, ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, FilePart, Rollback};
 use catena_wire::meta::Verdict;
 use serde::{Deserialize, Serialize};
 
@@ -154,13 +154,17 @@ impl Tree {
     fn used_length(&self, chunk: ChunkId, doubt: &Doubt) -> u32 {
         let is_open =
             self.is_being_written(chunk.inode) && self.write_epochs[&chunk.inode].epoch < doubt.noticed;
+        self.published_length(chunk).filter(|_| !is_open).unwrap_or(CHUNK_BYTES)
+    }
+
+    /// How many of the chunk's bytes lie within the largest file, live or preserved, that names it.
+    pub fn published_length(&self, chunk: ChunkId) -> Option<u32> {
         let live =
             self.files_using(chunk.inode).map(|(file, layout)| (self.inodes[&file].record.size, layout));
         let preserved = self.versions_using(chunk.inode).map(|it| (it.record.size, &it.layout));
         let users = live.chain(preserved).filter(|(_, layout)| {
             layout.place(chunk.index).is_some_and(|place| place.generation == chunk.generation)
         });
-        let size = users.map(|(size, _)| size).max().filter(|_| !is_open).unwrap_or(u64::MAX);
-        FilePart::of(size, chunk.index, false).length
+        users.map(|(size, _)| FilePart::of(size, chunk.index, false).length).max()
     }
 }

@@ -2,9 +2,10 @@
 //! finding one among ten million then costs a cache miss or two, where a B-tree of them cost one at every
 //! level.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::ops::Index;
 
+use catena_os::collections::HashMap;
 use catena_types::InodeId;
 
 use super::Inode;

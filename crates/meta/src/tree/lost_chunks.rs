@@ -1,7 +1,8 @@
-//! The chunks that a restore or a check found lost. Reads do not need these rows: they let the status tell of the loss until the
-//! files have been deleted or replaced.
+//! The chunks that a restore or a check found lost. Reads do not need these rows: they let the status, syncs and renames tell of
+//! the loss until the files have been deleted or replaced.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use catena_types::{ChunkId, Feature};
 use catena_wire::meta::LostChunk;
@@ -35,6 +36,13 @@ impl Tree {
     pub fn is_missing(&self, chunk: ChunkId) -> bool {
         let mut rows = self.lost_chunks.range(ChunkId { index: 0, ..chunk }..=chunk);
         rows.next_back().is_some_and(|(_, lost)| chunk.index < lost.end && !lost.is_partial)
+    }
+
+    /// The indexes of all such chunks that have this chunk's creator and generation.
+    pub fn missing_indexes(&self, chunk: ChunkId) -> impl Iterator<Item = Range<u64>> {
+        let rows =
+            self.lost_chunks.range(ChunkId { index: 0, ..chunk }..=ChunkId { index: u64::MAX, ..chunk });
+        rows.filter(|(_, lost)| !lost.is_partial).map(|(first, lost)| first.index..lost.end)
     }
 
     /// Reviews a few rows from `cursor` on, and returns the changes that remove those whose loss no file has any more.

@@ -5,6 +5,7 @@
 //! stored in pages, so that a rewrite of the log can copy it a piece at a time.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use catena_types::InodeId;
 use roaring::RoaringBitmap;
@@ -33,6 +34,15 @@ pub struct MemberSet(BTreeMap<u64, RoaringBitmap>);
 impl MemberSet {
     pub fn insert(&mut self, inode: InodeId) {
         self.0.entry(page_of(inode)).or_default().insert(offset_of(inode));
+    }
+
+    pub fn remove(&mut self, inode: InodeId) {
+        if let Entry::Occupied(mut page) = self.0.entry(page_of(inode)) {
+            page.get_mut().remove(offset_of(inode));
+            if page.get().is_empty() {
+                page.remove();
+            }
+        }
     }
 
     pub fn contains(&self, inode: InodeId) -> bool {

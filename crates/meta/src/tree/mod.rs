@@ -23,6 +23,7 @@ mod views;
 mod write_history;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -90,6 +91,7 @@ pub struct Tree {
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
     pub locked_mappings: BTreeMap<InodeId, MappingState>,
     pub sessions: BTreeMap<ClientId, SessionState>,
+    pub addresses: BTreeMap<ClientId, IpAddr>,
     /// In seconds, for the live sessions that have been silent for some time.
     pub silences: BTreeMap<ClientId, u32>,
     pub outcomes: BTreeMap<(ClientId, u64), Outcome>,
@@ -171,12 +173,14 @@ impl Tree {
             Change::Session { client, state } => {
                 if state.is_none() {
                     self.forget_outcomes(client, u64::MAX);
+                    self.addresses.remove(&client);
                 }
                 if matches!(state, None | Some(SessionState::Expired { .. })) {
                     self.silences.remove(&client);
                 }
                 set(&mut self.sessions, client, state);
             }
+            Change::Address { client, address } => _ = self.addresses.insert(client, address),
             Change::Silence { client, seconds } => {
                 set(&mut self.silences, client, (seconds > 0).then_some(seconds))
             }
@@ -206,6 +210,11 @@ impl Tree {
             Change::Snapshot { id, snapshot } => self.set_snapshot(id, snapshot),
             Change::Schedule { directory, interval_seconds, schedule } => {
                 set(&mut self.snapshots.schedules, (directory, interval_seconds), schedule);
+            }
+            Change::Omissions { id, omissions } => {
+                set_counted(&mut self.snapshots.omissions, id, omissions, &mut self.totals, |_, it| {
+                    Totals::of_omissions(it)
+                });
             }
             Change::Members { id, page, members } => self.set_members((id, page), members),
             Change::Version { inode, last, version } => {

@@ -53,6 +53,8 @@ fn shard(digest: u64) -> usize {
 
 /// Never stored. It differs between processes, so that nobody can choose names that collide.
 pub fn digest(directory: InodeId, name: &[u8]) -> u64 {
-    static SECRET: LazyLock<u64> = LazyLock::new(rand::random);
-    catena_types::xxh3::xxh3_64_with_seed(name, directory.0 ^ *SECRET)
+    static SECRET: LazyLock<u64> = LazyLock::new(catena_os::random);
+    // No seed can determine a value that outlasts its run.
+    let secret = if catena_os::simulation::scheduler().is_some() { 0 } else { *SECRET };
+    catena_types::xxh3::xxh3_64_with_seed(name, directory.0 ^ secret)
 }

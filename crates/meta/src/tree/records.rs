@@ -1,10 +1,13 @@
 //! What is stored. These types are the format of the log: add variants at the end, and change none.
 
+use std::net::IpAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Origins};
-use catena_wire::meta::{Kind, Lock, LostChunk, Name, Proposal, Quota, Serial, Timestamp, Unsynced};
+use catena_wire::meta::{
+    Kind, Lock, LostChunk, Name, Omission, Proposal, Quota, Serial, Timestamp, Unsynced,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{ChainDoubts, LastWrite, MemberPage, WriteHistory};
@@ -170,9 +173,8 @@ pub enum MappingState {
 pub enum SessionState {
     Active,
     /// Its lease has run out, so nobody waits for it. It still keeps these files, linked or not. The volume's root in this
-    /// list means that the session may have any other unlinked file open too, because it expired before it had told a
-    /// new leader which. The files after the volume's inode 0, which never exists, had links when the session was last
-    /// heard, so it may only have cached them.
+    /// list means that the session may have any other file open too, because it had too many to list, or expired before it
+    /// had told a new leader which. Release 0.3.0 also lists the volume's inode 0, which never exists.
     Expired {
         orphans: Vec<InodeId>,
     },
@@ -225,6 +227,14 @@ pub struct Snapshot {
     pub frozen_below: u64,
     /// Clients can no longer see it, and its versions are being dropped.
     pub is_deleted: bool,
+}
+
+/// The files whose writes a snapshot does not all hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Omissions {
+    pub count: u64,
+    /// The first of them. Those that were left out come before the others.
+    pub files: Vec<Omission>,
 }
 
 /// A rule for scheduled snapshots, without the directory and the interval that are its key.
@@ -389,6 +399,10 @@ pub enum Change {
     Displaced { file: Displaced, after_backups: Option<u64> },
     /// Needs `Feature::RestoreRecords`.
     LostChunk { chunk: ChunkId, lost: Option<LostChunk> },
+    /// Where a session's client last joined from. It goes with the session. Needs `Feature::SessionAddresses`.
+    Address { client: ClientId, address: IpAddr },
+    /// What the snapshot with this ID lacks. Needs `Feature::SnapshotOmissions`.
+    Omissions { id: u64, omissions: Option<Omissions> },
 }
 
 /// The space that `fallocate` has set aside for a file.

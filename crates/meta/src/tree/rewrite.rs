@@ -34,6 +34,7 @@ enum Stage {
     WriteHistories(Cursor<InodeId>),
     Displaced(Cursor<Displaced>),
     LostChunks(Cursor<ChunkId>),
+    Omissions(Cursor<u64>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -94,9 +95,13 @@ impl Rewrite {
                 Some((file, &after)) => vec![Change::Displaced { file, after_backups: Some(after) }],
                 None => self.begin(Stage::LostChunks(Cursor::Start), tree),
             },
-            Stage::LostChunks(cursor) => {
-                let row = cursor.advance(&tree.lost_chunks);
-                Vec::from_iter(row.map(|(chunk, &lost)| Change::LostChunk { chunk, lost: Some(lost) }))
+            Stage::LostChunks(cursor) => match cursor.advance(&tree.lost_chunks) {
+                Some((chunk, &lost)) => vec![Change::LostChunk { chunk, lost: Some(lost) }],
+                None => self.begin(Stage::Omissions(Cursor::Start), tree),
+            },
+            Stage::Omissions(cursor) => {
+                let row = cursor.advance(&tree.snapshots.omissions);
+                Vec::from_iter(row.map(|(id, row)| Change::Omissions { id, omissions: Some(row.clone()) }))
             }
         }
     }
@@ -157,6 +162,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     }
     for (&client, state) in &tree.sessions {
         changes.push(Change::Session { client, state: Some(state.clone()) });
+    }
+    for (&client, &address) in &tree.addresses {
+        changes.push(Change::Address { client, address });
     }
     for (&client, &seconds) in &tree.silences {
         changes.push(Change::Silence { client, seconds });

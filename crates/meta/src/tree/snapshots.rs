@@ -22,7 +22,7 @@ use catena_wire::meta::VolumeId;
 
 use super::members::{MemberPage, page_of};
 use super::names::Names;
-use super::{Link, Snapshot, StoredSchedule, Totals, Tree, Version, digest, set_counted};
+use super::{Link, Omissions, Snapshot, StoredSchedule, Totals, Tree, Version, digest, set_counted};
 
 /// A directory, a cookie, and the last snapshot that can see a preserved entry.
 pub type EntryKey = (InodeId, u64, u64);
@@ -39,6 +39,8 @@ pub struct Snapshots {
     pub entries: BTreeMap<EntryKey, Link>,
     /// For each file that deleted snapshots have left frozen chunks in: the highest of their bounds.
     pub frozen_below: BTreeMap<InodeId, u64>,
+    /// By snapshot, for those that have any.
+    pub omissions: BTreeMap<u64, Omissions>,
     /// By directory and interval in seconds.
     pub schedules: BTreeMap<(InodeId, u32), StoredSchedule>,
     /// The key of each page in `members`, by its first view.

@@ -22,6 +22,7 @@ const FROZEN_BOUND_BYTES: u64 = 16;
 const ORIGIN_BYTES: u64 = 24;
 const RETAINED_BYTES: u64 = 24;
 const REPLACED_BYTES: u64 = 24;
+const OMISSION_BYTES: u64 = 16;
 const LOST_CHUNK_BYTES: u64 = 28;
 const PREALLOCATION_BYTES: u64 = 24;
 const MILESTONE_BYTES: u64 = 24;
@@ -75,6 +76,11 @@ impl Totals {
 
     pub(super) fn of_snapshot(snapshot: &Snapshot) -> Self {
         Self::of_row(SNAPSHOT_BYTES, snapshot.name.len())
+    }
+
+    pub(super) fn of_omissions(omissions: &super::Omissions) -> Self {
+        let path_bytes = omissions.files.iter().map(|file| file.path.len()).sum();
+        Self::of_row(OMISSION_BYTES * (1 + omissions.files.len() as u64), path_bytes)
     }
 
     pub(super) fn of_members(page: &MemberPage) -> Self {

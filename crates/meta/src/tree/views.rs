@@ -132,7 +132,7 @@ impl Tree {
         })
     }
 
-    /// An entry that leads to no member is a `.snapshots`, which snapshots do not hold.
+    /// An entry that leads to no member is a `.snapshots`, which snapshots do not hold, or a file that was left out.
     pub(super) fn entry_of_view(&self, view: &View, cookie: u64) -> Option<Listed<'_>> {
         let preserved = self.snapshots.entry_in(view.snapshot_id, view.member, cookie);
         let link = preserved.or_else(|| self.entries.get(&(view.member, cookie)));

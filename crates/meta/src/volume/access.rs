@@ -34,6 +34,11 @@ pub fn is_guest(client: ClientId) -> bool {
 type VisibleEntries<'tree> = BTreeMap<(InodeId, u64), &'tree Link>;
 
 impl Volume {
+    /// The session that a client means by this ID, if its credentials have this scope.
+    pub(super) fn session_of(&self, scope: &Scope, client: ClientId) -> ClientId {
+        ClientId(client.0 & !GUEST_BIT | if scope.may_write(self.settings.volume) { 0 } else { GUEST_BIT })
+    }
+
     /// As [`Self::request`], from a client whose credentials have this scope and this ID.
     pub fn request_within(
         &mut self,
@@ -45,8 +50,7 @@ impl Volume {
     ) {
         self.now = now;
         let may_write = scope.may_write(self.settings.volume);
-        let classify =
-            |client: &mut ClientId| client.0 = client.0 & !GUEST_BIT | if may_write { 0 } else { GUEST_BIT };
+        let classify = |client: &mut ClientId| *client = self.session_of(scope, *client);
         match &mut request {
             Request::Join(join) => join.predecessors.iter_mut().chain([&mut join.client]).for_each(classify),
             Request::Poll(poll) => classify(&mut poll.client),
@@ -199,6 +203,7 @@ fn check_only_reads(operation: &Operation) -> Result<(), Error> {
         | Operation::Locate { .. }
         | Operation::List { .. }
         | Operation::ListSnapshots { .. }
+        | Operation::ListOmissions { .. }
         | Operation::ListViews { .. }
         | Operation::ListSchedules { .. }
         | Operation::CheckNames { .. }

@@ -13,9 +13,9 @@
 //!   are written.
 //! - A record is acknowledged early only once the file is durably marked in `Tree::appending`. A new leader
 //!   takes such a file's backlog to be incomplete until every live session has joined.
-//! - While another client is an [appender](super::syncs), a small append returns early only if the backlog is late, and a
-//!   large one never does. `Tree::early_appends` names the clients whose appends may have returned early, so a new leader
-//!   knows whether a missing writer has taken any with it.
+//! - While another client is an [appender](super::syncs), a small append returns early only if the backlog is late and
+//!   has no earlier large record of its host. A large one never does. `Tree::early_appends` names the clients whose appends
+//!   may have returned early, so a new leader knows whether a missing writer has taken any with it.
 //! - A record is not acknowledged early while the file ends in a chunk that may be overwritten. A later
 //!   overwrite goes straight to the chain and would arrive first, so a reader could see the overwrite without
 //!   the earlier append.
@@ -236,9 +236,15 @@ impl Volume {
             self.enqueue(inode, record);
             self.backlogs.schedule(inode);
         }
+        // The loss of its host would drop a large record of its own, and all its later records with it.
+        let has_large_record = || {
+            let records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
+            let is_earlier = |record: &&Record| (record.client, record.sequence) != (client, sequence);
+            records.take_while(is_earlier).any(|it| it.client == client && it.direct_length.is_some())
+        };
         let may_return = matches!(waiter.operation, Operation::OrderAppend { .. })
             && !self.tree.is_end_overwritable(inode)
-            && (!self.may_have_other_writer(inode, client) || self.is_late(inode));
+            && (!self.may_have_other_writer(inode, client) || (self.is_late(inode) && !has_large_record()));
         let records = self.backlogs.get_mut(&inode).filter(|_| may_return).map(|it| it.records.iter_mut());
         let record = records.and_then(|mut it| it.rfind(|it| (it.client, it.sequence) == (client, sequence)));
         let Some(record) = record.filter(|record| !record.is_acknowledged) else {

@@ -1,7 +1,7 @@
 //! The life of a call: it is admitted once, attempted until it succeeds or fails, and answered from its
 //! stored outcome.
 
-use catena_types::{ClientId, Epoch, Feature, InodeId};
+use catena_types::{ClientId, Epoch, InodeId};
 use catena_wire::meta::{
     AfterCommit, Call, Commit, Error, InodeInfo, LeaseMode, Operation, Reply, Response, Serial, UNLIMITED,
     Want,
@@ -123,12 +123,6 @@ impl Volume {
         self.contention.begin_attempt();
         self.waiters.last_blocked = None;
         let outcome = self.resume(&waiter);
-        if let Err(AttemptError::Fail(
-            Error::ByteQuota | Error::FileQuota | Error::VolumeFull | Error::NoSpace,
-        )) = outcome
-        {
-            self.free_files_kept_for_expired_sessions();
-        }
         match outcome.map_err(|error| self.wait_if_space_is_coming(error, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(AttemptError::Fail(error)) => self.answer(&waiter, Err(error)),
@@ -279,10 +273,8 @@ impl Volume {
         if waiter.sequence < session.oldest_in_flight {
             return Err(Error::Invalid.into());
         }
-        // An old client stops when the manager tells it the level, but it may be cut off from the manager. `Forbidden`
-        // is an error that it can decode.
-        if self.tree.format_level.allows(Feature::Snapshots) && session.newest_level < self.tree.format_level
-        {
+        // An old client stops when the manager tells it the level, but it may be cut off from the manager.
+        if session.newest_level < Some(self.tree.format_level) {
             return Err(Error::Forbidden.into());
         }
         if let Some(&error) = session.failed.get(&waiter.sequence) {
@@ -353,7 +345,10 @@ impl Volume {
             Operation::CheckNames { inode, names } => return Ok(self.tree.check_names(*inode, names)?),
             Operation::GetXattr { inode, name } => return Ok(self.tree.get_xattr(*inode, name)?),
             Operation::ListXattrs { inode } => return Ok(self.tree.list_xattrs(*inode)?),
-            Operation::ListSnapshots { directory } => return Ok(self.tree.list_snapshots(*directory)?),
+            Operation::ListSnapshots { directory } => return Ok(self.list_snapshots(*directory)?),
+            Operation::ListOmissions { directory, name, requester } => {
+                return Ok(self.list_omissions(*directory, name, requester)?);
+            }
             Operation::ListSchedules { directory } => return Ok(self.list_schedules(*directory)?),
             Operation::TestLock { inode, lock } => return self.test_lock(waiter, *inode, *lock),
             &Operation::RequestQuota { inode, epoch, allocated_bytes, copied_bytes, room } => {
@@ -380,8 +375,8 @@ impl Volume {
                 let loss = self.sync(waiter, *inode)?.loss_to_report(*known_loss);
                 return Ok(loss.map_or(Reply::Done, Reply::DroppedWrites));
             }
-            Operation::CheckDoubts { inode, rollbacks } => {
-                return self.check_doubts(waiter, *inode, rollbacks);
+            Operation::CheckDoubts { inode, rollbacks, is_for_own_writes } => {
+                return self.check_doubts(waiter, *inode, rollbacks, *is_for_own_writes);
             }
             Operation::ClearDroppedWrites { inode, serial } => {
                 self.record_loss_reported(*inode, *serial)?;

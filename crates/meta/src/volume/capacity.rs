@@ -136,6 +136,7 @@ impl Volume {
         let would_be_lost =
             |inode| self.tree.writers.contains(&(inode, client)) || self.tree.orphans.contains(&inode);
         self.tree.outcomes.range((client, 0)..=(client, u64::MAX)).next().is_some()
+            || self.sessions.with_unknown_holds.contains(&client) && !self.tree.orphans.is_empty()
             || !session.backlogged.is_empty()
             || !session.lost_appends.is_empty()
             || session.held.iter().copied().any(would_be_lost)

@@ -90,17 +90,17 @@ impl Volume {
     }
 
     /// Lets the chunks that these inodes created be used as they are, in spite of the doubts up to `noticed`. A job that
-    /// is still writing such a file may have lost writes, and must learn of that before it publishes the file. So must a job
-    /// that has closed a file whose bytes are missing.
+    /// is still writing such a file may have lost writes, and must learn of that before it publishes the file.
     pub(super) fn accept(&mut self, inodes: Vec<InodeId>, noticed: Epoch, closes_doubts: bool) {
         let noticed = noticed.min(self.tree.doubts.last_noticed());
         let others = self.tree.write_epochs.keys().filter(|_| closes_doubts);
         let written = BTreeSet::from_iter(
             others.chain(&inodes).copied().filter(|&it| self.has_writer_in_doubt(it, noticed)),
         );
-        let incomplete =
-            BTreeSet::from_iter(inodes.iter().flat_map(|&it| self.tree.incomplete_files_in_doubt(it)));
-        written.union(&incomplete).for_each(|&inode| self.report_loss_to_writers(inode));
+        for &inode in &written {
+            self.record_dropped(inode, Unsynced::Writes);
+            self.tell_holders_of_loss(inode);
+        }
         for inode in inodes.into_iter().chain(written) {
             let mut history = self.tree.write_histories.get(&inode).cloned().unwrap_or_default();
             if history.accepted >= noticed || self.tree.layouts_using(inode).next().is_none() {
@@ -113,15 +113,6 @@ impl Volume {
             self.set_needs_fence(inode, true);
         }
         self.close_doubts(|_, doubt| closes_doubts && doubt.noticed <= noticed);
-    }
-
-    /// A host that has a lease on the file syncs without asking meta, and learns of dropped writes from its next grant.
-    fn report_loss_to_writers(&mut self, inode: InodeId) {
-        self.record_dropped(inode, Unsynced::Writes);
-        let holders = self.leases.holders_of(inode, Right::Cached).chain(self.leases.owner(inode));
-        for client in Vec::from_iter(holders.filter(|&it| !self.tree.is_expired(it))) {
-            self.send_recall(inode, client, false, true);
-        }
     }
 
     pub(super) fn tick_doubts(&mut self) {
@@ -231,7 +222,7 @@ impl Volume {
             doubts.open.retain(|doubt| !is_closed(chain, doubt));
             self.change(Change::Doubts { chain, doubts });
         }
-        if self.tree.doubts.count() == 0 {
+        if self.tree.doubts.count() == 0 && self.tree.lost_chunks.is_empty() {
             self.doubt_state.inspections = Inspections::default();
         }
     }

@@ -79,6 +79,8 @@ struct Follower {
     since: Serial,
     /// Its kernel has at least this size, or gets it before the `open` that made it a follower returns.
     size: u64,
+    /// The file has been shortened since it was last told to fetch the size.
+    was_cut: bool,
 }
 
 /// A [`Notice::SizeChanged`] that a client has yet to answer.
@@ -121,7 +123,9 @@ impl Volume {
 
     /// For a client that holds the inode, and has missed no change to its size or is about to fetch it.
     pub(super) fn add_follower(&mut self, inode: InodeId, client: ClientId) {
-        self.add_follower_with_size(inode, client, self.published_size(inode));
+        // An owner publishes growth before the call that made it has returned, and so before its own kernel has the size.
+        let is_owner = self.leases.owner(inode) == Some(client);
+        self.add_follower_with_size(inode, client, if is_owner { 0 } else { self.published_size(inode) });
     }
 
     /// `size` counts only if the client was no follower before.
@@ -129,7 +133,7 @@ impl Volume {
         let published_size = self.published_size(inode);
         let (since, followers) = (Serial(self.serial), self.followers.entry(inode).or_default());
         followers.rewritten_size.get_or_insert(published_size);
-        followers.clients.entry(client).or_insert(Follower { since, size }).since = since;
+        followers.clients.entry(client).or_insert(Follower { since, size, was_cut: false }).since = since;
         // The last leader may have ended before it could tell this follower.
         if size < published_size && self.tree.write_epochs.contains_key(&inode) {
             self.record_growth(inode);
@@ -144,6 +148,8 @@ impl Volume {
             followers.rewritten_size = followers.rewritten_size.min(Some(size));
             followers.cut_from = Some(published_size);
         }
+        let is_shorter = size < published_size.max(followers.buffered_size);
+        followers.clients.values_mut().for_each(|it| it.was_cut |= is_shorter);
         followers.round.size = followers.round.size.min(size);
         followers.buffered_size = followers.buffered_size.min(size);
         followers.clients.values_mut().for_each(|it| it.size = it.size.min(size));
@@ -267,7 +273,13 @@ impl Volume {
         followers.round = round;
         for follower in told {
             self.await_size(inode, follower, notice);
-            self.notify(follower, Gate::default(), Notice::SizeChanged { inode, serial, buffered_size });
+            let known = self.followers.get_mut(&inode).and_then(|it| it.clients.get_mut(&follower));
+            let was_cut = buffered_size.is_none() && known.is_some_and(|it| std::mem::take(&mut it.was_cut));
+            self.notify(
+                follower,
+                Gate::default(),
+                Notice::SizeChanged { inode, serial, buffered_size, was_cut },
+            );
         }
     }
 
@@ -311,10 +323,9 @@ impl Volume {
         }
     }
 
-    /// The smallest size that the kernel of a follower other than `client` may have. An owner has made the file that long itself.
+    /// The smallest size that the kernel of a follower other than `client` may have.
     fn least_followed_size(&self, inode: InodeId, client: ClientId) -> Option<u64> {
-        let (followers, owner) = (&self.followers.get(&inode)?.clients, self.leases.owner(inode));
-        let others = followers.iter().filter(|&(&other, _)| other != client && Some(other) != owner);
+        let others = self.followers.get(&inode)?.clients.iter().filter(|&(&other, _)| other != client);
         others.map(|(_, follower)| follower.size).min()
     }
 
@@ -433,7 +444,7 @@ impl Volume {
             self.notify(
                 successor,
                 Gate::default(),
-                Notice::SizeChanged { inode, serial, buffered_size: None },
+                Notice::SizeChanged { inode, serial, buffered_size: None, was_cut: false },
             );
         }
     }

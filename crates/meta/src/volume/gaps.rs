@@ -8,8 +8,7 @@ use catena_types::{Feature, InodeId};
 use super::Volume;
 use crate::tree::{Change, GapEnds};
 
-/// Gaps are remembered for this many files. If a file's gaps are forgotten, a mount of `01a14f72` refuses
-/// a write there that might be an append. Later clients make no such use of them.
+/// Gaps are remembered for this many files.
 const MAX_FILES_WITH_GAPS: usize = 100_000;
 
 impl Volume {

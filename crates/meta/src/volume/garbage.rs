@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, ClientId, Era, Feature, InodeId, Layout, Moment, Place, Run};
-use catena_wire::meta::{Commit, Notice, Serial};
+use catena_wire::meta::Commit;
 
 use super::Volume;
 use crate::tree::{Change, Displaced, Garbage, Taint, Tree};
@@ -47,12 +47,6 @@ pub struct GarbagePage {
 pub struct Cleanup {
     /// Unlinked inodes, each with the time at which its last hold ended.
     unused: VecDeque<(Moment, InodeId)>,
-    /// The inodes that were unlinked before this term. A session that this leader has not heard from may have them open.
-    inherited: BTreeSet<InodeId>,
-    /// The files that were unlinked while an expired session held them, which could not be asked whether it has them open.
-    pub kept_for_expired: BTreeSet<InodeId>,
-    /// Those that were unlinked during a session's silence, before it expired. Only a call that lacks room frees them.
-    unheard_orphans: BTreeSet<InodeId>,
     /// When the holders of unlinked inodes were last reminded to release them.
     reminded: Moment,
     /// Files whose writers may have left chunks that no layout refers to.
@@ -73,9 +67,6 @@ impl Cleanup {
         let unused = tree.orphans.iter().map(|&inode| (now, inode)).collect();
         Self {
             unused,
-            inherited: tree.orphans.clone(),
-            kept_for_expired: BTreeSet::new(),
-            unheard_orphans: BTreeSet::new(),
             reminded: now,
             needs_sweep: BTreeSet::new(),
             max_listed: u64::MAX,
@@ -298,52 +289,11 @@ impl Volume {
                 {
                     self.take_mode(inode, client, true);
                 }
-                self.cleanup.kept_for_expired.insert(inode);
             } else {
                 self.tell_unlinked(inode, client);
             }
         }
         self.queue_if_unused(inode);
-    }
-
-    /// For a session that is about to expire. It has not said whether it has open the files that were unlinked during its
-    /// silence.
-    pub(super) fn keep_unheard_orphans(&mut self, client: ClientId) {
-        let Some(session) = self.sessions.get(&client) else { return };
-        for (_, notice) in &session.notices {
-            if let Notice::Recall(recall) = notice
-                && recall.unlinked
-                && recall.serial > session.reminded
-                && session.held.contains(&recall.inode)
-                && self.tree.orphans.contains(&recall.inode)
-            {
-                self.cleanup.unheard_orphans.insert(recall.inode);
-            }
-        }
-    }
-
-    /// For a call that lacks room. Most of a dead host's holds are on files that it had closed, and those must not keep live hosts from
-    /// writing for an hour. If the host does return with such a file open, it gets `EIO`.
-    pub(super) fn free_files_kept_for_expired_sessions(&mut self) {
-        self.cleanup.kept_for_expired.append(&mut self.cleanup.unheard_orphans);
-        self.evict_from_kept_files();
-    }
-
-    fn evict_from_kept_files(&mut self) {
-        for inode in std::mem::take(&mut self.cleanup.kept_for_expired) {
-            for client in Vec::from_iter(self.leases.holders(inode).filter(|&it| self.tree.is_expired(it))) {
-                self.evict(inode, client);
-                self.quota_ledger.last_unlink = self.now.moment;
-            }
-        }
-    }
-
-    /// This volume does not hear of the calls that lack room in other volumes, so it keeps no more than the cluster has free.
-    pub(super) fn limit_files_kept_for_expired_sessions(&mut self, free_bytes: u64) {
-        let kept = self.cleanup.kept_for_expired.iter().flat_map(|&inode| self.tree.file(inode));
-        if kept.map(|file| file.allocated_bytes()).fold(0, u64::saturating_add) > free_bytes {
-            self.evict_from_kept_files();
-        }
     }
 
     pub(super) fn queue_if_unused(&mut self, inode: InodeId) {
@@ -366,7 +316,6 @@ impl Volume {
         };
         for (inode, client) in Vec::from_iter(self.tree.orphans.iter().flat_map(holds).filter(is_listening)) {
             self.tell_unlinked(inode, client);
-            self.session(client).reminded = Serial(self.serial);
         }
     }
 
@@ -395,20 +344,22 @@ impl Volume {
     /// open can go, unless another such session is left.
     pub(super) fn forget_unknown_holds(&mut self, client: ClientId) {
         if self.sessions.with_unknown_holds.remove(&client) && self.sessions.with_unknown_holds.is_empty() {
-            self.cleanup.inherited.clone().into_iter().for_each(|inode| self.queue_if_unused(inode));
+            self.tree.orphans.clone().into_iter().for_each(|inode| self.queue_if_unused(inode));
         }
     }
 
     fn is_unused(&self, inode: InodeId) -> bool {
         self.tree.orphans.contains(&inode)
             && self.leases.holders(inode).next().is_none()
-            && (self.sessions.with_unknown_holds.is_empty() || !self.cleanup.inherited.contains(&inode))
+            && (self.sessions.with_unknown_holds.is_empty() || !self.may_be_held_unknown(inode))
+    }
+
+    /// Whether a session whose holds are unknown may have the inode open. It has had nothing from this leader.
+    pub(super) fn may_be_held_unknown(&self, inode: InodeId) -> bool {
+        inode < self.first_own_inode
     }
 
     fn remove_inode(&mut self, inode: InodeId) {
-        self.cleanup.inherited.remove(&inode);
-        self.cleanup.kept_for_expired.remove(&inode);
-        self.cleanup.unheard_orphans.remove(&inode);
         self.room.once_preallocated.remove(&inode);
         self.discard(inode, self.tree.inodes[&inode].layout.clone());
         for name in self.tree.xattrs_of(inode).map(|(name, _)| name.clone()).collect::<Vec<_>>() {

@@ -426,6 +426,11 @@ impl Volume {
             rewritten_size: self.rewritten_size(inode),
             unconfirmed_from: self.unconfirmed_from(inode, client),
             is_executed: self.is_executed(inode),
+            last_write: Some(if self.tree.write_epochs.contains_key(&inode) {
+                u64::MAX
+            } else {
+                stored.last_write.revision()
+            }),
         }
     }
 

@@ -1,8 +1,9 @@
 //! The table of holds. Most inodes have one holder, and a few have thousands.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
+use catena_os::collections::HashMap;
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::Serial;
 

@@ -1,7 +1,8 @@
-//! No sync, rename or link succeeds on a file that has a chunk in doubt, because a job would take that for a saved checkpoint.
+//! No sync, rename or link succeeds on a file that has a chunk missing or in doubt, because a job would take that for a saved checkpoint.
 //!
 //! The tree knows only which chunks a doubt *concerns*. Such a chunk is intact if it has been replaced since, or is complete in a
 //! file that was only appended to. So the call waits for an *inspection*, in which the leader reads the chunk as a host would.
+//! A chunk that is on record as missing is inspected too, since a returning drive may have brought it back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +22,9 @@ pub type Site = (ChainId, ChunkId);
 #[derive(Debug, Default)]
 pub struct Inspections {
     wanted: BTreeSet<Site>,
-    /// When each chunk's last inspection began, and whether it found the chunk in doubt.
+    /// Those whose lengths the inspections under way are checking.
+    measured: BTreeSet<ChunkId>,
+    /// When each chunk's last inspection began, and whether it found the chunk in doubt or missing.
     found: BTreeMap<Site, (Serial, bool)>,
 }
 
@@ -39,10 +42,22 @@ impl Tree {
             .collect()
     }
 
-    /// The live files that lack a chunk of this creator, or its end, and that only a doubt keeps from being published.
-    pub(super) fn incomplete_files_in_doubt(&self, creator: InodeId) -> impl Iterator<Item = InodeId> {
-        let files = self.files_using(creator).map(|(file, _)| file).filter(|_| !self.lost_chunks.is_empty());
-        files.filter(|&file| self.concerned_chunks(file).iter().any(|&(_, chunk)| self.is_missing(chunk)))
+    /// The chunks of a live file that are on record as missing, or as short.
+    fn missing_chunks(&self, inode: InodeId) -> Vec<Site> {
+        let Some(file) = self.file(inode).ok().filter(|_| !self.lost_chunks.is_empty()) else {
+            return Vec::new();
+        };
+        let (origins, end) = (self.origins(inode), indexes(&(0..file.record.size)).end);
+        let mut sites = Vec::new();
+        for run in file.layout.runs() {
+            let first =
+                ChunkId { inode: origins.inode(inode, run.generation), generation: run.generation, index: 0 };
+            for missing in self.missing_indexes(first) {
+                let common = missing.start.max(run.indexes.start)..missing.end.min(run.indexes.end).min(end);
+                sites.extend(common.map(|index| (run.place(index).chain, ChunkId { index, ..first })));
+            }
+        }
+        sites
     }
 }
 
@@ -53,6 +68,7 @@ impl Volume {
         waiter: &Waiter,
         inode: InodeId,
         rollbacks: &[(ChainId, ChainVersion)],
+        is_for_own_writes: bool,
     ) -> Attempt<Reply> {
         let unknown = rollbacks.iter().filter(|&&(chain, version)| !self.tree.doubts.knows(chain, version));
         let unknown = BTreeSet::from_iter(unknown.map(|&(chain, _)| chain));
@@ -64,7 +80,9 @@ impl Volume {
         {
             return Err(self.wait_for_time());
         }
-        self.check_not_in_doubt(waiter, inode)?;
+        if !self.bad_files(waiter, &[inode], !is_for_own_writes)?.is_empty() {
+            return Err(Error::Damaged.into());
+        }
         if self.has_accepted_loss(inode) {
             return Err(Error::DroppedWrites.into());
         }
@@ -99,28 +117,41 @@ impl Volume {
             && self.tree.write_histories.get(&inode).is_some_and(|it| it.accepted > Epoch::default())
     }
 
-    pub(super) fn check_not_in_doubt(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
-        if self.files_in_doubt(waiter, &[inode])?.is_empty() { Ok(()) } else { Err(Error::Damaged.into()) }
+    pub(super) fn check_intact(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
+        if self.bad_files(waiter, &[inode], true)?.is_empty() { Ok(()) } else { Err(Error::Damaged.into()) }
     }
 
-    pub(super) fn files_in_doubt(&mut self, waiter: &Waiter, files: &[InodeId]) -> Attempt<Vec<InodeId>> {
+    /// Those of the files that have a chunk in doubt or, if `counts_lost`, lack some of their bytes.
+    pub(super) fn bad_files(
+        &mut self,
+        waiter: &Waiter,
+        files: &[InodeId],
+        counts_lost: bool,
+    ) -> Attempt<Vec<InodeId>> {
         let (found, noticed) = (&self.doubt_state.inspections.found, self.tree.doubts.last_noticed());
         let is_in_doubt = |site: &Site| match *found.get(site)? {
             // The chunk may have been replaced after an earlier inspection.
             (began, true) => (began > waiter.arrived).then_some(true),
             (began, false) => (began.0 > noticed.0).then_some(false),
         };
-        let (mut in_doubt, mut unknown) = (Vec::new(), Vec::new());
+        // A missing chunk may have returned since an earlier inspection, which may not have checked its length either.
+        let is_missing = |site: &Site| found.get(site).filter(|it| it.0 > waiter.arrived).map(|it| it.1);
+        let (mut bad, mut unknown) = (Vec::new(), Vec::new());
         for &file in files {
-            let sites = self.tree.concerned_chunks(file);
-            if sites.iter().any(|site| is_in_doubt(site) == Some(true)) {
-                in_doubt.push(file);
+            let concerned = self.tree.concerned_chunks(file).into_iter().map(|it| (it, is_in_doubt(&it)));
+            let missing = self.tree.missing_chunks(file).into_iter().map(|it| (it, is_missing(&it)));
+            let sites = Vec::from_iter(concerned.chain(missing.filter(|_| counts_lost)));
+            if counts_lost && self.has_lost_bytes_for_good(file)
+                || sites.iter().any(|(_, is_bad)| *is_bad == Some(true))
+            {
+                bad.push(file);
             } else {
-                unknown.extend(sites.into_iter().filter(|site| is_in_doubt(site).is_none()));
+                unknown
+                    .extend(sites.into_iter().filter(|(_, is_bad)| is_bad.is_none()).map(|(site, _)| site));
             }
         }
         if unknown.is_empty() {
-            return Ok(in_doubt);
+            return Ok(bad);
         }
         self.doubt_state.inspections.wanted.extend(unknown);
         Err(self.wait_for_time())
@@ -131,15 +162,28 @@ impl Volume {
         !self.doubt_state.inspections.wanted.is_empty()
     }
 
-    /// The chunks that calls are waiting for, and the serial to pass to [`Self::end_inspections`].
-    pub fn begin_inspections(&mut self) -> (Serial, Vec<Site>) {
-        (self.next_serial(), Vec::from_iter(self.doubt_state.inspections.wanted.iter().copied()))
+    /// The chunks that calls are waiting for, and the serial to pass to [`Self::end_inspections`]. A chunk that is on record as
+    /// missing comes with the length that it must have.
+    pub fn begin_inspections(&mut self) -> (Serial, Vec<(Site, Option<u32>)>) {
+        let began = self.next_serial();
+        let with_length = |&site @ (_, chunk): &Site| {
+            (site, self.tree.is_missing(chunk).then(|| self.tree.published_length(chunk).unwrap_or(0)))
+        };
+        let sites = Vec::from_iter(self.doubt_state.inspections.wanted.iter().map(with_length));
+        let measured = sites.iter().filter(|(_, length)| length.is_some()).map(|&((_, chunk), _)| chunk);
+        self.doubt_state.inspections.measured = measured.collect();
+        (began, sites)
     }
 
-    /// Takes whether each chunk is in doubt. Calls ask again for those that are left out.
+    /// Takes whether each chunk is in doubt or missing. Calls ask again for those that are left out.
     pub fn end_inspections(&mut self, began: Serial, found: impl IntoIterator<Item = (Site, bool)>) {
+        let (found, inspections) = (Vec::from_iter(found), &mut self.doubt_state.inspections);
+        let is_back =
+            |&&((_, chunk), is_bad): &&(Site, bool)| !is_bad && inspections.measured.contains(&chunk);
+        let intact = found.iter().filter(is_back).map(|&((_, chunk), _)| chunk).collect();
+        self.forget_losses_of(&intact);
         let inspections = &mut self.doubt_state.inspections;
-        inspections.found.extend(found.into_iter().map(|(site, is_in_doubt)| (site, (began, is_in_doubt))));
+        inspections.found.extend(found.into_iter().map(|(site, is_bad)| (site, (began, is_bad))));
         inspections.wanted.clear();
         if let AttemptError::Wait(parked_on) = self.wait_for_time() {
             self.waiters.wake(parked_on);

@@ -34,8 +34,9 @@ impl Volume {
     pub(super) fn record_mapping(&mut self, inode: InodeId, client: ClientId, report: MappingReport) {
         match report {
             MappingReport::PlainUser => return self.unspoil_if_unused(inode),
-            MappingReport::UnreportedLoss => return self.set_dropped_stores(inode, true),
-            MappingReport::ReportedLoss => return self.set_dropped_stores(inode, false),
+            MappingReport::UnreportedLoss => return self.record_dropped_stores(inode),
+            // The sync that reports the loss clears it, as for any dropped write.
+            MappingReport::ReportedLoss => return,
             MappingReport::Mapped | MappingReport::LostStores => {}
         }
         if self.tree.has_locks(inode, client)

@@ -1,6 +1,6 @@
 //! A directory's rename reports the writes that have been lost below it, since programs publish a checkpoint in that way.
 //!
-//! It fails once for each file that has dropped writes, a chunk in doubt, or a silent writer with unsynced ones. A repeat succeeds, so that a job that has
+//! It fails once for each file that has dropped writes, a chunk that is missing or in doubt, or a silent writer with unsynced ones. A repeat succeeds, so that a job that has
 //! been restarted can set its old directory aside. The files keep their own errors, and no lease is taken.
 //!
 //! The reports are not stored, so a new leader makes them again.
@@ -23,7 +23,7 @@ pub type ReportedLosses = BTreeMap<(InodeId, InodeId), Name>;
 
 impl Tree {
     /// Those of `wanted` that lie below a directory, each with a path. Files do not know their parents, so this walks the tree.
-    fn find_below(&self, top: InodeId, wanted: &BTreeSet<InodeId>) -> BTreeMap<InodeId, Name> {
+    pub(super) fn find_below(&self, top: InodeId, wanted: &BTreeSet<InodeId>) -> BTreeMap<InodeId, Name> {
         let (mut found, mut links) = (BTreeMap::new(), self.links_below(top));
         while found.len() < wanted.len()
             && let Some((directory, link)) = links.find(|(_, link)| wanted.contains(&link.inode))
@@ -63,10 +63,10 @@ impl Volume {
         }
         let (mut lost, mut wanted) = self.files_at_risk(waiter);
         lost.extend(failed);
-        if self.tree.doubts.count() > 0 {
+        if self.tree.doubts.count() > 0 || self.may_have_lost_files() {
             let links = moved.iter().flat_map(|&directory| self.tree.links_below(directory));
             let files = Vec::from_iter(links.map(|(_, link)| link.inode));
-            lost.extend(self.files_in_doubt(waiter, &files)?);
+            lost.extend(self.bad_files(waiter, &files, true)?);
         }
         wanted.extend(&lost);
         let mut found = ReportedLosses::new();
@@ -88,10 +88,7 @@ impl Volume {
     /// The files with a loss to report, and those with unsynced writes on a host that may have died just before the call. Such a host
     /// is heard again, or counts as silent, within two seconds.
     fn files_at_risk(&self, waiter: &Waiter) -> (BTreeSet<InodeId>, BTreeSet<InodeId>) {
-        let states = self.tree.sync_states.iter().chain(&self.unstored_sync_states);
-        let mut lost =
-            BTreeSet::from_iter(states.filter(|(_, it)| it.dropped.is_some()).map(|(&file, _)| file));
-        lost.extend(&self.dropped_stores);
+        let mut lost = BTreeSet::from_iter(self.files_with_dropped_writes());
         let mut undecided = BTreeSet::new();
         for &(file, writer) in &self.tree.writers {
             if writer == waiter.client || !self.may_have_unsynced_writes(file, writer) {
@@ -105,15 +102,6 @@ impl Volume {
         (lost, undecided)
     }
 
-    pub(super) fn set_dropped_stores(&mut self, file: InodeId, are_unreported: bool) {
-        if are_unreported && self.tree.file(file).is_ok() {
-            self.dropped_stores.insert(file);
-        } else {
-            self.dropped_stores.remove(&file);
-            self.forget_reports_if_intact(file);
-        }
-    }
-
     pub(super) fn list_losses(&self, directory: InodeId) -> Reply {
         let reported = self.reported_losses.iter().filter(|((_, other), _)| *other == directory);
         Reply::Names(reported.take(MAX_LISTED).map(|(_, path)| path.clone()).collect())
@@ -123,7 +111,6 @@ impl Volume {
     pub(super) fn forget_reports_if_intact(&mut self, file: InodeId) {
         if !self.reported_losses.is_empty()
             && self.sync_state(file).dropped.is_none()
-            && !self.dropped_stores.contains(&file)
             && self.tree.writers_of(file).all(|writer| self.is_heard(writer))
         {
             self.reported_losses

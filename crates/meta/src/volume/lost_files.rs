@@ -1,14 +1,62 @@
-//! Keeps track of whether the volume has files whose bytes are missing, so that the status can say so.
+//! Keeps track of the files whose bytes are missing, so that the status can say so, and no sync or rename vouches for them.
 
-use catena_types::{ChainId, ChunkId, Feature};
+use std::collections::{BTreeMap, BTreeSet};
+
+use catena_types::{ChainId, ChunkId, Epoch, Feature, InodeId, Layout};
 use catena_wire::meta::{LostChunk, Reply, SearchCursor};
 
 use super::Volume;
+use super::writing::indexes;
 use crate::tree::Change;
+
+/// What a leader knows of the chains that the operator has declared lost.
+#[derive(Debug, Default)]
+pub struct Abandoned {
+    pub chains: BTreeSet<ChainId>,
+    /// When it heard of the latest. Earlier write epochs may have chunks there that they have yet to publish.
+    noticed: Epoch,
+    /// The last search found a file with data on them.
+    has_files: bool,
+    /// A file may have data on them that no search has seen.
+    needs_search: bool,
+}
 
 impl Volume {
     pub(super) fn has_lost_files(&self) -> bool {
-        self.has_abandoned_files || !self.tree.lost_chunks.is_empty()
+        self.abandoned.has_files || !self.tree.lost_chunks.is_empty()
+    }
+
+    /// While this holds, clients ask about each file that they sync.
+    pub(super) fn may_have_lost_files(&self) -> bool {
+        let Abandoned { chains, noticed, needs_search, .. } = &self.abandoned;
+        let mut writers = self.tree.writers.iter().map(|(inode, _)| self.tree.write_epochs[inode].epoch);
+        self.has_lost_files() || *needs_search || !chains.is_empty() && writers.any(|epoch| epoch < *noticed)
+    }
+
+    /// Takes in the chain table's list, which only grows while this process runs.
+    pub fn learn_abandoned_chains(&mut self, chains: Vec<ChainId>) {
+        if chains.len() > self.abandoned.chains.len() {
+            self.abandoned.chains.extend(chains);
+            (self.abandoned.noticed, self.abandoned.needs_search) = (self.next_epoch(), true);
+        }
+    }
+
+    /// Call when chunks are published.
+    pub(super) fn note_if_abandoned(&mut self, chunks: &Layout) {
+        self.abandoned.needs_search |= self.is_on_abandoned_chain(chunks);
+    }
+
+    fn is_on_abandoned_chain(&self, chunks: &Layout) -> bool {
+        let chains = &self.abandoned.chains;
+        !chains.is_empty() && chunks.runs().iter().any(|run| run.is_on_any(chains))
+    }
+
+    /// Whether the file lacks bytes that no returning drive can bring back.
+    pub(super) fn has_lost_bytes_for_good(&self, inode: InodeId) -> bool {
+        let Ok(file) = self.tree.file(inode) else { return false };
+        !file.record.lost().is_empty()
+            || !self.abandoned.chains.is_empty()
+                && self.is_on_abandoned_chain(&file.layout.slice(indexes(&(0..file.record.size))))
     }
 
     /// Searches one page of the namespace. Returns whether a file there has data on these chains, and where the next page
@@ -23,7 +71,8 @@ impl Volume {
         };
         let is_found = !paths.is_empty();
         if is_found || next.is_none() {
-            self.has_abandoned_files = is_found;
+            self.abandoned.has_files = is_found;
+            self.abandoned.needs_search &= chains.len() < self.abandoned.chains.len();
         }
         (is_found, next)
     }
@@ -36,6 +85,17 @@ impl Volume {
                 && lost.is_none_or(|lost| self.tree.has_loss(chunk, lost))
             {
                 self.change(Change::LostChunk { chunk, lost });
+            }
+        }
+    }
+
+    /// Removes the rows of missing chunks that have all been found intact, as after a merge with a returning drive.
+    pub(super) fn forget_losses_of(&mut self, intact: &BTreeSet<ChunkId>) {
+        let rows =
+            BTreeMap::from_iter(intact.iter().filter_map(|it| Some((*it, *self.tree.lost_chunks.get(it)?))));
+        for (first, LostChunk { end, is_partial }) in rows {
+            if !is_partial && (first.index..end).all(|index| intact.contains(&ChunkId { index, ..first })) {
+                self.change(Change::LostChunk { chunk: first, lost: None });
             }
         }
     }

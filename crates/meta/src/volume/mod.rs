@@ -21,7 +21,7 @@
 //! | Subject | Modules | State |
 //! |---|---|---|
 //! | The life of a call | `calls`, `waiters`, `journal` | `Waiters`, `Journal` |
-//! | Clients | `sessions`, `takeovers`, `capacity`, `access` | `Sessions` |
+//! | Clients | `sessions`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
 //! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
@@ -29,7 +29,7 @@
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
-//! | Chunks that are lost, or may hold old bytes | `write_history`, `doubts`, `lost_files` | `DoubtState` |
+//! | Chunks that are lost, or may hold old bytes | `write_history`, `doubts`, `lost_files` | `DoubtState`, `Abandoned` |
 
 mod access;
 mod appends;
@@ -61,19 +61,21 @@ mod quota;
 mod range_leases;
 mod room;
 mod sessions;
+mod silent_hosts;
 mod slice_times;
 mod snapshots;
 mod stores;
 mod syncs;
 mod takeovers;
 #[cfg(test)]
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 mod tests;
 mod waiters;
 mod write_history;
 mod writing;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_store::Batch;
@@ -232,9 +234,9 @@ pub struct Volume {
     unstored_gap_ends: GapEnds,
     /// The same.
     unstored_sync_states: SyncStates,
+    /// The same.
+    unstored_omissions: snapshots::OmissionsById,
     reported_losses: losses_below::ReportedLosses,
-    /// The files to which a client has dropped stores that no sync has reported.
-    dropped_stores: BTreeSet<InodeId>,
     quota_ledger: QuotaLedger,
     room: room::RoomLedger,
     cleanup: Cleanup,
@@ -243,8 +245,7 @@ pub struct Volume {
     deletion: Option<Deletion>,
     scheduler: Scheduler,
     doubt_state: doubts::DoubtState,
-    /// The last search found a file with data on an abandoned chain.
-    has_abandoned_files: bool,
+    abandoned: lost_files::Abandoned,
     /// The large layout that was granted last, as it was sent, unless any layout has changed since.
     last_layout_sent: RefCell<Option<(InodeId, Layout)>>,
     pub on_progress: OnProgress,
@@ -281,8 +282,8 @@ impl Volume {
             jobs: Jobs::default(),
             unstored_gap_ends: GapEnds::new(),
             unstored_sync_states: SyncStates::new(),
+            unstored_omissions: BTreeMap::new(),
             reported_losses: BTreeMap::new(),
-            dropped_stores: BTreeSet::new(),
             quota_ledger: QuotaLedger::default(),
             room: Default::default(),
             barriers: Barriers::default(),
@@ -290,7 +291,7 @@ impl Volume {
             deletion: None,
             scheduler: Scheduler::default(),
             doubt_state: Default::default(),
-            has_abandoned_files: false,
+            abandoned: Default::default(),
             last_layout_sent: RefCell::default(),
             on_progress: OnProgress(Box::new(|| ())),
         };
@@ -353,6 +354,11 @@ impl Volume {
                 self.record_losses(rows);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
+            Request::SilentSessions => self.reply(ticket, Ok(self.list_silent_sessions())),
+            Request::EndSilentSession(client) => {
+                let response = self.end_silent_session(client);
+                self.reply_when_durable(ticket, response);
+            }
             // `Leadership` answers these before they reach the volume.
             Request::Backup { .. }
             | Request::CheckIn(_)
@@ -376,6 +382,8 @@ impl Volume {
             self.change(Change::FormatLevel(level));
             self.store_gaps();
             self.store_sync_states();
+            self.store_addresses();
+            self.store_omissions();
             self.begin_recording_writes();
             // A lower level records no backups, so one may name the chunks of any file.
             if self.tree.backups.below == 0 && self.tree.inodes.len() > 1 {
@@ -463,11 +471,7 @@ impl Volume {
             preserved_versions: (snapshots.versions.len() + snapshots.entries.len()) as u64,
             waiting_calls: self.waiters.count(),
             write_leases: self.tree.writers.len() as u64,
-            expired_sessions: self
-                .sessions
-                .iter()
-                .filter(|&(&client, _)| self.tree.is_expired(client))
-                .count() as u64,
+            expired_sessions: self.expired_sessions().count() as u64,
         }
     }
 

@@ -36,7 +36,7 @@ impl Volume {
         self.change(Change::Proposal { inode, proposal: Some(proposal) });
         let unsynced = self.unsynced_of(inode, client);
         self.edit_sync_state(inode, |state| state.proposed = unsynced);
-        self.record_unsynced(inode, client, Unsynced::Nothing);
+        self.record_unsynced(inode, Unsynced::Nothing);
         Ok(())
     }
 

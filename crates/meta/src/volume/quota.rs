@@ -16,9 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catena_types::{CHUNK_BYTES, ClientId, Epoch, Feature, InodeId, Moment};
-use catena_wire::meta::{
-    Error, LeaseMode, MAX_RESERVE_BYTES, Quota, QuotaLimit, RoomRequest, SHARED_IDLE, UNLIMITED, Usage,
-};
+use catena_wire::meta::{Error, LeaseMode, Quota, QuotaLimit, RoomRequest, SHARED_IDLE, UNLIMITED, Usage};
 
 use super::garbage::ORPHAN_GRACE;
 use super::waiters::Waiter;
@@ -153,6 +151,8 @@ impl Volume {
             is_restoring: self.tree.spared_below > 0,
             retained_bytes: totals.retained_bytes,
             max_chunk_bytes: self.max_chunk_bytes(),
+            expired_sessions: self.expired_sessions().count() as u64,
+            abandoned_chains: Some(self.abandoned.chains.len() as u64),
             has_lost_files: self.has_lost_files(),
             chains_in_doubt: self.tree.doubts.count(),
         }
@@ -287,19 +287,11 @@ impl Volume {
         (allocated_bytes, copied_bytes): (u64, u64),
         room: Option<RoomRequest>,
     ) -> Attempt<u64> {
+        let room = room.ok_or(Error::Invalid)?;
         let uncounted = if self.tree.may_keep_replaced_chunks(inode) { 0 } else { copied_bytes };
         let by_quota =
             self.request_quota(waiter.client, inode, epoch, allocated_bytes.saturating_sub(uncounted))?;
         let max_headroom = by_quota.saturating_add(uncounted).saturating_sub(allocated_bytes);
-        // The previous release does not say what it has sent, and asks for one write at a time.
-        let growth = allocated_bytes.saturating_sub(self.tree.inodes[&inode].allocated_bytes());
-        let new_bytes = growth.min(MAX_RESERVE_BYTES);
-        let room = room.unwrap_or(RoomRequest {
-            unsent_bytes: growth - new_bytes,
-            new_bytes,
-            may_use_margin: false,
-            may_wait: true,
-        });
         Ok(allocated_bytes + self.request_room(inode, room, (allocated_bytes, max_headroom), waiter.since)?)
     }
 

@@ -206,7 +206,6 @@ impl Volume {
     /// Takes the manager's answer. Waiting calls are attempted again at the next tick.
     pub fn set_supply(&mut self, supply: Supply) {
         if let Supply::Known(room, asked) = supply {
-            self.limit_files_kept_for_expired_sessions(room.available_bytes);
             self.room.recent.retain(|&(_, earlier)| asked - earlier < DIPS_END_WITHIN);
             self.room.recent.push_back((room, asked));
         }

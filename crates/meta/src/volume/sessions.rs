@@ -13,6 +13,7 @@
 //! has expired, calls wait for those few seconds instead, and no session ends before then.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use catena_types::{ClientId, Feature, FormatLevel, InodeId, Moment};
@@ -54,7 +55,7 @@ const MIN_STORED_SILENCE: Duration = Duration::from_secs(2);
 /// The most holds in a volume. A new leader must hear of every hold before it allows most changes, so this
 /// bounds the time that a failover takes.
 pub const MAX_HOLDS: usize = 300_000;
-/// The most linked files that are stored for an expired session.
+/// About the most linked files that are stored for an expired session. If it has more, a later leader keeps every file for it.
 const MAX_STORED_HOLDS: usize = 4096;
 const LIMITS_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -74,10 +75,10 @@ pub struct Session {
     pub(super) owes_claims_since: Option<Moment>,
     /// For a guest that has joined this leader: the credentials that its session and its holds count against.
     pub credentials: Option<CredentialsId>,
-    /// The highest format level that the client knows.
-    pub newest_level: FormatLevel,
-    /// It has taken over from the previous release, which gives its leases back before it has found its stores.
-    pub(super) has_older_predecessor: bool,
+    /// The highest format level that the client knows, once it has tried to join this leader.
+    pub newest_level: Option<FormatLevel>,
+    /// It has taken over from a session that has not told this leader which files may have stores.
+    pub(super) has_unclaimed_predecessor: bool,
     poll: Option<(Ticket, Moment)>,
     /// The silence that earlier leaders had counted before `last_heard`.
     inherited_silence: Duration,
@@ -86,8 +87,8 @@ pub struct Session {
     /// Notices that the client has not acknowledged, each with the group that must be durable before it is
     /// sent.
     pub(super) notices: VecDeque<(Gate, Notice)>,
-    /// The latest serial when the client was last reminded of unlinked files that it knew of already.
-    pub(super) reminded: Serial,
+    /// Where the client last joined from.
+    pub(super) address: Option<IpAddr>,
     pub held: BTreeSet<InodeId>,
     /// The calls in progress, by sequence number.
     pub tickets: BTreeMap<u64, Ticket>,
@@ -112,8 +113,7 @@ impl Session {
         if current { Ok(()) } else { Err(Error::Rejoin { floor: self.floor }) }
     }
 
-    /// A successor has been told of sizes before its claims showed what it follows. If it is of an earlier release, it
-    /// follows nothing, and could read no answer to a poll that had such a notice.
+    /// A successor has been told of sizes before its claims showed what it follows.
     fn withdraw_needless_size_notices(&mut self) {
         self.notices.retain(|(_, notice)| match notice {
             Notice::SizeChanged { inode, .. } => self.size_notices.contains_key(inode),
@@ -131,7 +131,7 @@ impl Session {
     fn take_poll(
         &mut self,
         durable_at_tick: Gate,
-        max_holds: u32,
+        (max_holds, may_have_lost_files): (u32, bool),
         now: Moment,
     ) -> Option<(Ticket, Gate, Reply)> {
         let due = self.notices.iter().take_while(|(gate, _)| *gate <= durable_at_tick).take(MAX_PAGE_ITEMS);
@@ -140,7 +140,11 @@ impl Session {
         Some((
             ticket,
             self.renewable_at,
-            Reply::Notices { notices: due.map(|(_, notice)| *notice).collect(), max_holds },
+            Reply::Notices {
+                notices: due.map(|(_, notice)| *notice).collect(),
+                max_holds,
+                may_have_lost_files,
+            },
         ))
     }
 }
@@ -158,6 +162,8 @@ pub struct Sessions {
     pub(super) replaced: ReplacedClients,
     /// The limit on holds that every session is told.
     max_holds: u32,
+    /// What every session is told of [lost files](Volume::may_have_lost_files), as of the last tick.
+    tells_of_lost_files: bool,
     /// When `max_holds` was last computed, and surplus sessions were ended.
     limits_updated: Moment,
     /// No session expires before this.
@@ -180,6 +186,7 @@ impl Sessions {
             with_unknown_holds: BTreeSet::new(),
             replaced,
             max_holds: u32::MAX,
+            tells_of_lost_files: true,
             limits_updated: now,
             no_expiry_before: now,
             hears_nobody: false,
@@ -198,6 +205,11 @@ impl Sessions {
 
     pub fn iter(&self) -> impl Iterator<Item = (&ClientId, &Session)> {
         self.table.iter()
+    }
+
+    /// What the answer to each poll says besides its notices.
+    fn terms(&self) -> (u32, bool) {
+        (self.max_holds, self.tells_of_lost_files)
     }
 
     pub fn count(&self) -> usize {
@@ -238,6 +250,7 @@ impl Volume {
                     last_heard: self.now.moment,
                     expired_at: self.now.moment,
                     inherited_silence,
+                    address: self.tree.addresses.get(&client).copied(),
                     ..Session::default()
                 },
             );
@@ -249,12 +262,6 @@ impl Volume {
                 SessionState::Expired { mut orphans } => {
                     if orphans.contains(&self.settings.volume.root()) {
                         self.sessions.with_unknown_holds.insert(client);
-                    }
-                    let mark = self.mark_of_possible_opens();
-                    for &inode in orphans.iter().skip_while(|&&inode| inode != mark) {
-                        if self.tree.orphans.contains(&inode) {
-                            self.cleanup.kept_for_expired.insert(inode);
-                        }
                     }
                     orphans
                         .retain(|&inode| self.tree.orphans.contains(&inode) || self.tree.file(inode).is_ok());
@@ -331,7 +338,7 @@ impl Volume {
         self.record_heard(client);
         let session = self.sessions.get_mut(&client).expect("it was just found");
         let join_serial = session.floor;
-        session.newest_level = newest_level;
+        session.newest_level = Some(newest_level);
         if floor != Some(join_serial) && (floor.is_some() || session.joining.is_some()) {
             return Err(Error::Rejoin { floor: join_serial });
         }
@@ -373,9 +380,16 @@ impl Volume {
                 self.stop_awaiting(client);
             }
         }
-        let is_unknown = self.session(client).has_older_predecessor && !expired;
+        let is_unknown = self.session(client).has_unclaimed_predecessor && !expired;
         overtaken.retain(|&inode| !is_unknown && !self.may_have_stores(inode, client));
-        Ok(Joined { join_serial, expired, lost, unlocked, overtaken })
+        Ok(Joined {
+            join_serial,
+            expired,
+            lost,
+            unlocked,
+            overtaken,
+            may_have_lost_files: self.may_have_lost_files(),
+        })
     }
 
     /// Checks that a poll or a call comes from a session that has joined, and has received the answer to its
@@ -476,7 +490,8 @@ impl Volume {
         if now >= self.sessions.no_expiry_before {
             self.successors_with_overdue_claims().into_iter().for_each(|client| self.expire(client));
         }
-        let gap = now - self.ticked;
+        self.sessions.tells_of_lost_files = self.may_have_lost_files();
+        let (gap, terms) = (now - self.ticked, self.sessions.terms());
         let (mut polls, mut silent) = (Vec::new(), Vec::new());
         for (&client, session) in &mut self.sessions.table {
             if gap > MAX_COUNTED_GAP {
@@ -486,7 +501,7 @@ impl Volume {
                 let is_owed = |hold: &Hold| if names { hold.names.recalled } else { hold.mode_recalled };
                 now - *since < GUEST_TIMEOUT || self.leases.get(inode, client).is_some_and(is_owed)
             });
-            polls.extend(session.take_poll(self.durable_at_tick, self.sessions.max_holds, now));
+            polls.extend(session.take_poll(self.durable_at_tick, terms, now));
             let silence = now - session.last_heard + session.inherited_silence;
             if silence >= MIN_STORED_SILENCE {
                 silent.push((client, silence));
@@ -631,7 +646,6 @@ impl Volume {
 
     fn expire(&mut self, client: ClientId) {
         tracing::warn!(%client, "a client's session has expired; other clients may now take its leases and locks");
-        self.keep_unheard_orphans(client);
         let (floor, now) = (self.next_serial(), self.now.moment);
         let session = self.session(client);
         (session.floor, session.expired_at) = (floor, now);
@@ -639,16 +653,10 @@ impl Volume {
         session.notices.clear();
         session.lock_queries.clear();
         let held = session.held.clone();
-        let (kept, mut orphans): (Vec<_>, Vec<_>) = (held.intersection(&self.tree.orphans).copied())
-            .partition(|inode| self.cleanup.kept_for_expired.contains(inode));
-        orphans.push(self.mark_of_possible_opens());
-        orphans.extend(kept);
-        orphans.extend(self.files_that_may_be_open(client, &held));
         if self.sessions.is_unreclaimed(client) {
             self.sessions.with_unknown_holds.insert(client);
         }
-        orphans
-            .extend(self.sessions.with_unknown_holds.contains(&client).then(|| self.settings.volume.root()));
+        let orphans = self.holds_to_store(client, &held);
         self.set_session_state(client, SessionState::Expired { orphans });
         for inode in held {
             if self.has_range_lease(inode, client) {
@@ -665,18 +673,16 @@ impl Volume {
         self.note_whether_all_have_expired();
     }
 
-    /// See [`SessionState::Expired`].
-    fn mark_of_possible_opens(&self) -> InodeId {
-        self.settings.volume.inode(0)
-    }
-
-    /// The linked files that a later leader must keep for an expired session. Those that it has a lease on come first, then the newest.
-    fn files_that_may_be_open(&self, client: ClientId, held: &BTreeSet<InodeId>) -> Vec<InodeId> {
+    /// The files that a later leader must keep for an expired session. See [`SessionState::Expired`].
+    fn holds_to_store(&self, client: ClientId, held: &BTreeSet<InodeId>) -> Vec<InodeId> {
+        let mut stored = Vec::from_iter(held.intersection(&self.tree.orphans).copied());
         let is_linked = |&inode: &InodeId| self.tree.file(inode).is_ok_and(|file| file.record.links > 0);
-        let mut files = Vec::from_iter(held.iter().rev().copied().filter(is_linked));
-        files.sort_by_cached_key(|&inode| self.hold_or_default(inode, client).mode == LeaseMode::None);
-        files.truncate(MAX_STORED_HOLDS);
-        files
+        let linked = Vec::from_iter(held.iter().copied().filter(is_linked).take(MAX_STORED_HOLDS + 1));
+        if linked.len() > MAX_STORED_HOLDS || self.sessions.with_unknown_holds.contains(&client) {
+            stored.push(self.settings.volume.root());
+        }
+        stored.extend(linked);
+        stored
     }
 
     fn stop_awaiting(&mut self, client: ClientId) {
@@ -686,9 +692,8 @@ impl Volume {
     }
 
     fn flush_poll(&mut self, client: ClientId) {
-        let (durable_at_tick, max_holds, now) =
-            (self.durable_at_tick, self.sessions.max_holds, self.now.moment);
-        if let Some((ticket, gate, reply)) = self.session(client).take_poll(durable_at_tick, max_holds, now) {
+        let (durable_at_tick, terms, now) = (self.durable_at_tick, self.sessions.terms(), self.now.moment);
+        if let Some((ticket, gate, reply)) = self.session(client).take_poll(durable_at_tick, terms, now) {
             self.journal.send(gate, Output::Reply(ticket, Ok(reply)));
         }
     }

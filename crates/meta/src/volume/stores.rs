@@ -9,7 +9,7 @@
 //!   vouched for, the mount's next join is told so, and it drops the stores.
 //! - A truncate under modified pages never waits for its own host, whose kernel holds those pages until the answer.
 
-use catena_types::{ClientId, FormatLevel, InodeId};
+use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Claim, Error, InodeInfo, LeaseMode, MOUNT_BIT, Reply, Serial, Want};
 
 use super::access::is_guest;
@@ -17,12 +17,10 @@ use super::leases::{Hold, Right};
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, Volume};
 
-/// The clients that know this format level claim their stores and their executions, and know the errors about them.
-const CLAIMS_FROM: FormatLevel = FormatLevel(5);
-
 impl Volume {
+    /// Whether the client tells this leader of its stores and its executions.
     pub(super) fn claims_uses(&self, client: ClientId) -> bool {
-        !is_guest(client) && self.sessions.get(&client).is_some_and(|it| it.newest_level >= CLAIMS_FROM)
+        !is_guest(client) && self.sessions.get(&client).is_some_and(|it| it.newest_level.is_some())
     }
 
     pub(super) fn hold_or_default(&self, inode: InodeId, client: ClientId) -> Hold {
@@ -62,8 +60,8 @@ impl Volume {
     /// have stores. A lease that was itself inherited does not count, or a mount that keeps crashing would hold up the
     /// file's writers for ever.
     pub(super) fn end_session_keeping_stores(&mut self, predecessor: ClientId, successor: ClientId) {
-        let is_older = !self.claims_uses(predecessor) && !self.tree.is_expired(predecessor);
-        self.session(successor).has_older_predecessor |= is_older;
+        let is_unclaimed = !self.claims_uses(predecessor) && !self.tree.is_expired(predecessor);
+        self.session(successor).has_unclaimed_predecessor |= is_unclaimed;
         let held = self.session(predecessor).held.clone().into_iter();
         let with_stores = held.filter(|&inode| self.may_have_stores(inode, predecessor));
         let holds =

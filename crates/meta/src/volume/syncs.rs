@@ -53,9 +53,8 @@ impl Volume {
     /// leases are then withheld for as long as this waits.
     pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
         match self.sync(waiter, inode)?.dropped {
-            // An older client could never clear the error.
-            Some(_) if self.knows_sync_states(waiter.client) => Err(Error::DroppedWrites.into()),
-            _ => self.check_not_in_doubt(waiter, inode),
+            Some(_) => Err(Error::DroppedWrites.into()),
+            None => self.check_intact(waiter, inode),
         }
     }
 
@@ -168,14 +167,12 @@ impl Volume {
     /// that the owner has begun to: the grant may never reach it, or it may never write.
     pub(super) fn record_new_owner(&mut self, inode: InodeId, owner: ClientId, expected: Unsynced) {
         let expected = if self.may_have_other_writer(inode, owner) { Unsynced::Nothing } else { expected };
-        self.record_unsynced(inode, owner, expected);
-        let will_ask = self.knows_sync_states(owner);
-        self.edit_hold(inode, owner, |hold| hold.is_new_owner = will_ask);
+        self.record_unsynced(inode, expected);
+        self.edit_hold(inode, owner, |hold| hold.is_new_owner = true);
     }
 
-    /// For an owner that is new, or has published or proposed all its writes. An older client would write without a word.
-    pub(super) fn record_unsynced(&mut self, inode: InodeId, owner: ClientId, unsynced: Unsynced) {
-        let unsynced = if self.knows_sync_states(owner) { unsynced } else { Unsynced::Writes };
+    /// For an owner that is new, or has published or proposed all its writes.
+    pub(super) fn record_unsynced(&mut self, inode: InodeId, unsynced: Unsynced) {
         self.edit_sync_state(inode, |state| state.unsynced = unsynced);
         self.forget_reports_if_intact(inode);
     }
@@ -222,6 +219,23 @@ impl Volume {
         }
     }
 
+    /// For stores that a client has dropped. They never reached a chain, so the file's times stay as they are.
+    pub(super) fn record_dropped_stores(&mut self, inode: InodeId) {
+        if self.tree.file(inode).is_ok() && self.sync_state(inode).dropped.is_none() {
+            let serial = self.next_serial();
+            self.edit_sync_state(inode, |state| state.dropped = Some(serial));
+            self.tell_holders_of_loss(inode);
+        }
+    }
+
+    /// A host that has a lease on the file syncs without asking meta, and learns of dropped writes from its next grant.
+    pub(super) fn tell_holders_of_loss(&mut self, inode: InodeId) {
+        let holders = self.leases.holders_of(inode, Right::Cached).chain(self.leases.owner(inode));
+        for client in Vec::from_iter(holders.filter(|&it| !self.tree.is_expired(it))) {
+            self.send_recall(inode, client, false, true);
+        }
+    }
+
     /// For a sync that is about to report the writes that had been dropped by `serial`.
     pub(super) fn record_loss_reported(&mut self, inode: InodeId, serial: Serial) -> Attempt {
         let Some(dropped) = self.sync_state(inode).dropped.filter(|&dropped| dropped <= serial) else {
@@ -239,7 +253,7 @@ impl Volume {
         self.edit_sync_state(inode, |state| {
             *state = SyncState { unsynced: state.unsynced, ..SyncState::default() }
         });
-        self.set_dropped_stores(inode, false);
+        self.forget_reports_if_intact(inode);
     }
 
     /// Moves the states that are only in memory into the tree, if the format level now allows that.
@@ -248,6 +262,11 @@ impl Volume {
             self.edit_sync_state(inode, |state| *state = unstored);
         }
         self.store_early_appends();
+    }
+
+    pub(super) fn files_with_dropped_writes(&self) -> impl Iterator<Item = InodeId> {
+        let states = self.tree.sync_states.iter().chain(&self.unstored_sync_states);
+        states.filter(|(_, state)| state.dropped.is_some()).map(|(&file, _)| file)
     }
 
     pub(super) fn sync_state(&self, inode: InodeId) -> SyncState {
@@ -265,11 +284,5 @@ impl Volume {
             false if state == SyncState::default() => _ = self.unstored_sync_states.remove(&inode),
             false => _ = self.unstored_sync_states.insert(inode, state),
         }
-    }
-
-    fn knows_sync_states(&self, client: ClientId) -> bool {
-        self.sessions
-            .get(&client)
-            .is_some_and(|session| session.newest_level.allows(Feature::StoredSyncStates))
     }
 }

@@ -268,7 +268,7 @@ impl Volume {
             self.unbind_emptied(inode, &commit.emptied);
         }
         match then {
-            AfterCommit::Keep => self.record_unsynced(inode, client, Unsynced::Nothing),
+            AfterCommit::Keep => self.record_unsynced(inode, Unsynced::Nothing),
             AfterCommit::Release | AfterCommit::Abandon => {
                 self.take_mode(inode, client, then == AfterCommit::Abandon)
             }
@@ -315,6 +315,7 @@ impl Volume {
 
     /// Publishes chunks, and discards those that they replace.
     pub(super) fn bind(&mut self, inode: InodeId, bound: Layout) {
+        self.note_if_abandoned(&bound);
         let layout = &self.tree.inodes[&inode].layout;
         // A chunk that is named again in its generation is not replaced. If it has moved, the writer discards the original.
         let replaced = |run: &Run| {

@@ -29,25 +29,36 @@ impl Adapter {
             // The kernel ignores sizes during a call that may extend the file.
             if !extends {
                 self.sizes.lower_before_punch(&lock)?;
+            } else if self.sizes.would_block_last_page(&lock, &zeroed, end)? {
+                return Err(Errno::INTR);
             }
             if lock.needs_keeper(is_inside_a_page(offset) || is_inside_a_page(end)) {
                 keeper = Some(self.client.lease_keeper(InodeId(header.node)).errno()?);
             }
             let (inode, exposed) = (InodeId(header.node), self.files.exposed_by(node, zeroed.clone()));
-            self.files.change_bytes(inode, node, exposed, || allocate(keeper.as_mut()))?;
+            let expect_discard = |()| self.expect_discard(node, request.handle, header, zeroed.clone());
+            self.files
+                .change_bytes(inode, node, exposed, || allocate(keeper.as_mut()).map(expect_discard))?;
             self.kept_pages.note_punch(InodeId(header.node), zeroed);
             if keeper.is_some() {
                 // A page read that needed a raise later would wait for the kernel, which waits for that page.
                 let published = || Ok(self.client.published_attributes(inode)?.size);
                 self.sizes.raise(node, true, &published).map_err(|_| Errno::IO)?;
             }
+            self.sizes.show_zeroed(inode).map_err(|_| Errno::IO)?;
+            if !extends {
+                self.sizes.lower_after_punch(&lock, keeper.is_some()).map_err(|_| Errno::IO)?;
+            }
         }
         if extends {
             // If the answer raised the size, the kernel would zero the last page from its old size on.
-            let raised = self.sizes.raise(node, true, &|| Ok(end));
-            raised.and_then(|()| self.sizes.show_to_aliases(node, end)).map_err(|_| Errno::IO)?;
+            self.sizes.raise(node, true, &|| Ok(end)).map_err(|_| Errno::IO)?;
         }
         if mode & !libc::FALLOC_FL_KEEP_SIZE != 0 {
+            // The range has been zeroed, so the error must not say that nothing has changed.
+            if extends && self.sizes.would_block_last_page(&lock, &(offset..end), 0) != Ok(false) {
+                return Err(Errno::IO);
+            }
             lock.punch();
         }
         Ok(lock.zeroing(keeper))

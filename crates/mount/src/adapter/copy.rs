@@ -1,11 +1,8 @@
 //! Serves `COPY_FILE_RANGE`.
 
-use std::ops::Range;
-
 use catena_client::{Handle, InodeId};
 use rustix::io::{Errno, Result};
 
-use super::sizes::is_inside_a_page;
 use super::{AMBIGUOUS, Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::abi::{self, CopyFileRangeIn, InHeader, TransferIn, WriteOut};
@@ -16,16 +13,13 @@ use crate::kernel::sizes::Shown;
 use crate::memory::Memory;
 use crate::split::Part;
 use crate::split::callers::max_file_bytes;
-use crate::split::finished_copies::FinishedCopy;
 use crate::split::steps::{CHUNK, StepReader, steps};
 
 /// A longer copy is answered short, so that its caller gets to see signals and to show progress.
 const MAX_COPY_BYTES: u64 = 256 << 20;
-/// The kernel then copies with ordinary writes. Unlike `ENOSYS`, this is not remembered for the next copy.
-const LEFT_TO_THE_KERNEL: Errno = Errno::OPNOTSUPP;
 
 impl Adapter {
-    /// `cp` copies this way. The kernel's own fallback would go through the page cache, in small pieces.
+    /// `cp` copies this way. The kernel's own fallback would go through the page cache, in small pieces, and so tear chunks.
     pub(super) fn copy(
         &self,
         node: u64,
@@ -35,13 +29,9 @@ impl Adapter {
         memory: &Memory,
     ) -> Result<WriteOut> {
         let target = self.nodes.inode(request.target_node);
-        self.split.finished_copies.forget(header.pid);
         // The kernel misses this when it has two nodes for the file.
         if target.0 == header.node && request.source_offset.abs_diff(request.target_offset) < request.length {
             return Err(Errno::INVAL);
-        }
-        if self.may_be_stored_to(target) {
-            return Err(LEFT_TO_THE_KERNEL);
         }
         if header.uid != 0 {
             self.client.clear_set_id_bits(target).errno()?;
@@ -65,7 +55,6 @@ impl Adapter {
                 flags: libc::O_DIRECT,
                 ..TransferIn::default()
             };
-            self.write_back_aliases(node, &piece);
             let step = self.read_step(Part { header, transfer: piece }, &mut source, call, memory).and_then(
                 |filled| {
                     let buffer = &filled.joined();
@@ -89,11 +78,16 @@ impl Adapter {
         }
         if copied > 0 {
             let end = request.target_offset + copied;
-            self.save_stores_during_copy(header, request, request.target_offset..end)?;
+            // The kernel discards every page that the copy has touched, so the stores to those are written back first.
+            let (node, bytes) = (request.target_node, request.target_offset..end);
+            self.files.change_bytes(target, node, bytes.clone(), || {
+                self.expect_discard(node, request.target, header, bytes);
+                Ok(())
+            })?;
             self.sizes.show_written(request.target_node, Shown::Write { request: header.unique, end });
             self.sizes.change(request.target_node, |it| it.end_write(header.unique, end, false));
         }
-        self.finish_inherited(request.target_node, Handle(request.target))?;
+        self.finish_inherited(Handle(request.target))?;
         Ok(WriteOut { size: copied as u32, _pad: 0 })
     }
 
@@ -130,46 +124,6 @@ impl Adapter {
             }
         });
         if copied == 0 && before_last_chunk == 0 { Err(AMBIGUOUS) } else { Ok(before_last_chunk) }
-    }
-
-    /// After a copy the kernel discards the whole pages that it touched, with any stores to them.
-    fn may_be_stored_to(&self, target: InodeId) -> bool {
-        self.baselines.has_pages(target) && self.client.has_writable_follower(target)
-    }
-
-    /// For a target that has got its first page during the copy. The copy is refused if the kernel might discard stores to bytes
-    /// that were never copied.
-    fn save_stores_during_copy(
-        &self,
-        header: InHeader,
-        request: CopyFileRangeIn,
-        copied: Range<u64>,
-    ) -> Result<()> {
-        let (node, target) = (request.target_node, self.nodes.inode(request.target_node));
-        let splits_a_page = |edge| is_inside_a_page(edge) && self.baselines.may_have_page(target, node, edge);
-        if !self.may_be_stored_to(target) {
-            Ok(())
-        } else if splits_a_page(copied.start) || splits_a_page(copied.end) {
-            let (thread, source_inode, handle) = (header.pid, header.node, request.target);
-            self.split.finished_copies.add(FinishedCopy { thread, source_inode, handle, bytes: copied });
-            Err(LEFT_TO_THE_KERNEL)
-        } else {
-            self.files.drop_for_change(vec![node], &copied)
-        }
-    }
-
-    /// If the kernel is repeating a [finished copy](crate::split::finished_copies), how many of this write's bytes that has stored.
-    pub(super) fn length_already_copied(&self, write: &Part) -> Option<usize> {
-        let FinishedCopy { thread, source_inode, bytes, .. } = self.split.finished_copies.find(write)?;
-        let find_source = move || {
-            let [source, ..] = caller::arguments(thread, libc::SYS_copy_file_range)?;
-            caller::position_in(thread, source as _, source_inode).map(drop)
-        };
-        let is_in_copy = self.inspections.run(write.header, find_source).is_some();
-        if !is_in_copy || write.bytes().end >= bytes.end {
-            self.split.finished_copies.forget(thread);
-        }
-        is_in_copy.then(|| (bytes.end.min(write.bytes().end) - write.transfer.offset) as usize)
     }
 }
 

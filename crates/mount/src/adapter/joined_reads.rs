@@ -3,11 +3,12 @@
 use std::fs::File;
 use std::ops::Range;
 
-use bytes::Bytes;
 use catena_client::{Handle, InodeId, ReadKind};
 use rustix::io::{Errno, Result};
 
-use super::{AMBIGUOUS, Adapter, ToErrno};
+use super::cut_reads::may_be_cut;
+use super::gathered_reads::Earlier;
+use super::{Adapter, ToErrno};
 use crate::calls::Call;
 use crate::fuse::MAX_DATA_BYTES;
 use crate::memory::{Memory, ReadData};
@@ -15,7 +16,7 @@ use crate::split::Part;
 use crate::split::callers::{Hints, Seen, WaitingCall, is_synchronous};
 use crate::split::progress::Progress;
 use crate::split::queue::Turn;
-use crate::split::steps::{CHUNK, Cut, StepReader, length_of, steps, take_front};
+use crate::split::steps::{CHUNK, StepReader, length_of, steps};
 use crate::split::submission::Submission;
 
 impl Adapter {
@@ -28,20 +29,33 @@ impl Adapter {
     }
 
     /// Call when a read has failed. If a handover has suspended it, its later parts are then suspended too.
-    fn keep_place(&self, part: Part, call: &Call) {
+    pub(super) fn keep_place(&self, part: Part, call: &Call) {
         if call.may_be_part && call.suspended_by().is_some() {
             self.split.queue.keep_place(part);
         }
     }
 
     fn read_in_turn(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
-        let (split, size) = (&self.split, part.transfer.size);
-        let remembered = call.may_be_part.then(|| self.followed_size(InodeId(part.header.node))).flatten();
+        let least_size =
+            self.least_size(&part).inspect(|&size| self.split.queue.note_least_size(&part, size));
         if call.may_be_part
-            && let Turn::Served(outcome) = split.queue.await_turn(&part, None, || call.interrupt.is_raised())
+            && let Turn::Served(outcome) =
+                self.split.queue.await_turn(&part, None, || call.interrupt.is_raised())
         {
             return outcome.map(ReadData::uncharged);
         }
+        let mut filled = self.lead_read(part, call, memory)?;
+        if !may_be_cut(&part, least_size, &filled.parts) {
+            return Ok(filled);
+        }
+        // The raise can wait for a truncate, and that for a page read which needs this read's share of the memory.
+        filled = ReadData::uncharged(std::mem::take(&mut filled.parts));
+        self.refuse_if_cut(&part).map(|()| filled)
+    }
+
+    /// Serves a request that no unserved part precedes.
+    fn lead_read(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
+        let (split, size) = (&self.split, part.transfer.size);
         let progress = split.progress.before(&part);
         if let Some(progress) = progress
             && let Some(reader) = split.progress.take_reader(&progress)
@@ -54,51 +68,54 @@ impl Adapter {
         let may_tear = split.limits.may_go_on(size)
             && !part.bytes().end.is_multiple_of(CHUNK)
             && !self.client.is_immutable(InodeId(part.header.node));
-        let may_be_cut = remembered.is_some_and(|size| split.limits.may_be_cut_after(part.bytes(), size));
         // The kernel would turn the error of a synchronous call's later part into a short count.
         let may_end_early = || !split.is_busy(&part);
-        // A short request is seldom a part. One that meets the end of the file needs no look at its caller.
+        let seam = split.seams.before(&part);
         let mut alone = None;
-        if progress.is_none() && !(split.limits.gathers(&part) && (may_tear || may_be_cut || may_end_early()))
-        {
-            let filled = self.read_alone(part, call, memory)?;
-            if !may_tear || filled.length() < size as usize {
-                return Ok(filled);
+        if progress.is_none() && seam.is_none() {
+            let is_long = split.limits.is_long(size);
+            if !(may_tear || (is_long && may_end_early())) {
+                return self.read_alone(part, call, memory);
             }
-            alone = Some(ReadData::uncharged(filled.parts));
+            // A short request is seldom a part. One that meets the end of the file needs no look at its caller.
+            if !(is_long || (call.may_be_part && split.queue.has_follower(&part))) {
+                let filled = self.fetch(part, part.bytes(), call, memory)?;
+                if filled.length() < size as usize {
+                    self.leave_queue(&part, call);
+                    return Ok(filled);
+                }
+                alone = Some(ReadData::uncharged(filled.parts));
+            }
         }
-        match (split.look(&self.inspections, part, &Hints::default()), alone) {
-            (Seen::Waiting(waiting), _) => {
+        let submission = match split.look(&self.inspections, part, &Hints::default()) {
+            Seen::Waiting(waiting) => {
                 split.queue.leave(&part);
                 let reader = self.begin_reading(part, &waiting, call, memory)?;
-                self.read_on(part, Progress::new(&part, &waiting), reader, call, memory)
+                return self.read_on(part, Progress::new(&part, &waiting), reader, call, memory);
             }
-            (_, Some(filled)) => Ok(filled),
-            (Seen::NotFound(Submission::Pinning), None) if may_tear => Err(Errno::IO),
-            (Seen::NotFound(submission), None) if !is_synchronous(&part) => {
-                let remembered = remembered.filter(|_| submission != Submission::Hidden);
-                if may_tear || may_be_cut {
-                    return self.read_for_followers(part, remembered, call, memory);
-                }
-                split.queue.leave(&part);
-                self.read_step(part, &mut split.limits.reader(part.bytes(), remembered), call, memory)
-            }
-            (_, None) => self.read_alone(part, call, memory),
+            Seen::NotFound(submission) => Some(submission),
+            Seen::Whole => None,
+        };
+        let is_submitting = matches!(submission, Some(Submission::Pinning | Submission::QueueFull));
+        if !is_synchronous(&part) && (seam.is_some() || (may_tear && submission.is_some())) {
+            return self.read_for_followers(part, Earlier { seam, alone }, is_submitting, call, memory);
+        }
+        self.leave_queue(&part, call);
+        match alone {
+            Some(filled) => Ok(filled),
+            None if is_submitting && may_tear => Err(Errno::IO),
+            None => self.fetch(part, part.bytes(), call, memory),
         }
     }
 
-    /// The kernel's size, if that is known, and no call that has made the file longer can have returned.
-    fn followed_size(&self, inode: InodeId) -> Option<u64> {
-        let [node] = self.nodes.all(inode)[..] else { return None };
-        self.sizes
-            .look(node, |it| it.is_exact().then(|| it.high()))
-            .filter(|_| !self.client.may_miss_sizes(inode))
+    fn leave_queue(&self, part: &Part, call: &Call) {
+        if call.may_be_part {
+            self.split.queue.leave(part);
+        }
     }
 
     fn read_alone(&self, part: Part, call: &mut Call, memory: &Memory) -> Result<ReadData> {
-        if call.may_be_part {
-            self.split.queue.leave(&part);
-        }
+        self.leave_queue(&part, call);
         self.fetch(part, part.bytes(), call, memory)
     }
 
@@ -122,30 +139,15 @@ impl Adapter {
         memory: &Memory,
     ) -> Result<ReadData> {
         let mut filled = ReadData::uncharged(Vec::new());
-        let cut = reader.cut;
         filled.parts = reader.take(part.transfer.size as usize, |step| {
-            filled = self.fetch(part, step.clone(), call, memory)?;
-            if let Some(Cut { end, size }) = cut
-                && size < step.end
-                && step.start + filled.length() as u64 == step.end
-                && self.client.size(InodeId(part.header.node)).errno()? > end
-            {
-                // The read would have the start of that write, and a length from before it.
-                if self.client.may_be_inside_a_write(InodeId(part.header.node), size).errno()? {
-                    return Err(AMBIGUOUS);
-                }
-                return Ok(take_front(
-                    &mut filled.parts,
-                    size.checked_sub(step.start).ok_or(AMBIGUOUS)? as usize,
-                ));
-            }
+            filled = self.fetch(part, step, call, memory)?;
             Ok(std::mem::take(&mut filled.parts))
         })?;
         Ok(filled)
     }
 
     /// An earlier process may have served the start of this chunk. If the file has changed since, the caller is given that
-    /// start again, from the present version. If it has altered its vector meanwhile, the call ends short instead.
+    /// start again, from the present version. A call with a vector ends short instead, since only the kernel knows its addresses.
     fn begin_reading(
         &self,
         part: Part,
@@ -161,9 +163,9 @@ impl Adapter {
         let present = self.read_step(part.for_bytes(&served), &mut reader, call, memory)?.joined();
         // Opened while the caller is sure to wait, so that an inspection which is given up cannot write to its next program.
         let open = move || File::options().write(true).open(format!("/proc/{}/mem", part.header.pid)).ok();
-        let is_inherited = self.split.progress.is_inherited_unchanged(waiting);
+        let may_write = waiting.has_fixed_buffer && self.split.progress.is_inherited(waiting.id);
         let (buffers, waiting) =
-            (is_inherited.then(|| self.inspections.run(part.header, open)).flatten(), waiting.clone());
+            (may_write.then(|| self.inspections.run(part.header, open)).flatten(), waiting.clone());
         let bring_up_to_date = move || {
             let mut given = vec![0; present.len()];
             waiting.copy(served.start, &mut given).ok()?;
@@ -229,50 +231,5 @@ impl Adapter {
         };
         self.split.progress.advance(progress, &part, next, Some(reader));
         filled
-    }
-
-    fn read_for_followers(
-        &self,
-        part: Part,
-        remembered: Option<u64>,
-        call: &mut Call,
-        memory: &Memory,
-    ) -> Result<ReadData> {
-        self.await_queue(InodeId(part.header.node), || !call.interrupt.is_raised());
-        if call.interrupt.is_raised() {
-            return Err(Errno::INTR);
-        }
-        let followers = self.split.queue.gather(&part, |_| ());
-        let parts = Vec::from_iter([part].into_iter().chain(followers.iter().map(|it| it.part)));
-        let end = parts[followers.len()].bytes().end;
-        let mut reader = self.split.limits.reader(part.transfer.offset..end, remembered);
-        if followers.is_empty() {
-            return self.read_step(part, &mut reader, call, memory);
-        }
-        let own = self.read_gathered(&parts, &mut reader, call, memory);
-        let own = own.inspect_err(|_| self.keep_place(part, call))?;
-        for (index, follower) in followers.into_iter().enumerate() {
-            follower.finish(Ok(self.read_gathered(&parts[index + 1..], &mut reader, call, memory)?));
-        }
-        Ok(ReadData::uncharged(own))
-    }
-
-    /// The bytes for the first of an asynchronous call's remaining `parts`.
-    fn read_gathered(
-        &self,
-        parts: &[Part],
-        reader: &mut StepReader,
-        call: &mut Call,
-        memory: &Memory,
-    ) -> Result<Vec<Bytes>> {
-        let fetches = length_of(reader.ahead().0) < parts[0].transfer.size as usize && !reader.ahead().1;
-        let first = self.read_step(parts[0], reader, call, memory)?.parts;
-        if fetches {
-            // Once any part has been answered, the others must be too.
-            call.outlast_handovers().then_some(()).ok_or(Errno::INTR)?;
-            let (ahead, is_complete) = reader.ahead();
-            self.split.answers.decide(parts.iter().copied(), [&first, ahead].concat(), is_complete);
-        }
-        Ok(first)
     }
 }

@@ -26,6 +26,7 @@ use crate::split::unfinished::Fate;
 use crate::split::{MAX_WAIT_FOR_CALLER, Part};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const WAIT_FOR_ROOM: Duration = Duration::from_millis(10);
 
 /// One request's work on a split write.
 struct Joining<'work> {
@@ -71,7 +72,7 @@ impl Adapter {
         part.header.node = self.nodes.inode(node).0;
         Joining::new(self, node, part, held, call, memory)
             .serve(reply)
-            .inspect_err(|_| _ = self.sizes.change(node, |it| it.fail_write(part.header.unique)))
+            .inspect_err(|_| self.note_failed_write(node, part.header))
     }
 
     pub fn inode(&self, node: u64) -> InodeId {
@@ -179,7 +180,9 @@ impl<'work> Joining<'work> {
         let may_go_on = adapter.split.limits.may_go_on(part.transfer.size);
         let may_be_append = (may_go_on || earlier.is_some()) && adapter.may_be_append(node, &part);
         let is_step = u64::from(part.transfer.size) == MAX_STEP && part.bytes().end.is_multiple_of(CHUNK);
-        let needs_look = earlier.is_some()
+        let is_begun = adapter.split.queue.written_of(&part).inspect(|&it| self.written.set(it)).is_some();
+        let needs_look = is_begun
+            || earlier.is_some()
             || (may_go_on && (may_be_append || !is_step || self.may_end_by(part.bytes().end)?));
         let (began, caller_waits) =
             (Instant::now(), needs_look && part.bytes().end > adapter.highest_size(node));
@@ -194,12 +197,25 @@ impl<'work> Joining<'work> {
             };
             let planned = {
                 let (place, kind) = (LazyCell::new(|| self.place()), LazyCell::new(|| self.seen_kind(part)));
-                plan(Facts { caller, earlier, may_be_append }, || *place, || *kind)
+                plan(Facts { caller, earlier, may_be_append, is_begun }, || *place, || *kind)
             };
             return match (planned, seen) {
                 (Plan::Wait, _) if !is_last_look => {
                     std::thread::sleep(POLL_INTERVAL);
                     continue;
+                }
+                (Plan::Overwrite, Seen::NotFound(Submission::QueueFull)) if self.lacks_rest_of_chunk() => {
+                    // Other requests make room when they end, however long an outage keeps them.
+                    let is_stuck =
+                        adapter.sizes.queue.in_flight() <= adapter.split.queue.ungathered_writes() as u64;
+                    if !(self.call.interrupt.is_raised() || (is_last_look && is_stuck)) {
+                        std::thread::sleep(WAIT_FOR_ROOM);
+                        continue;
+                    }
+                    tracing::warn!(
+                        "a write fails with EIO, because the kernel's queue has no room for the rest of its chunk"
+                    );
+                    self.serve_with_followers(Plan::Fail(Errno::IO), Submission::QueueFull, reply)
                 }
                 (Plan::Serve, Seen::Waiting(waiting)) => {
                     let progress = Progress::new(&part, self.caller.insert(waiting));
@@ -211,6 +227,13 @@ impl<'work> Joining<'work> {
                 (plan, _) => self.serve_with_followers(plan, Submission::Hidden, reply),
             };
         }
+    }
+
+    /// Whether the kernel may have yet to send bytes of the chunk in which this request ends.
+    fn lacks_rest_of_chunk(&self) -> bool {
+        self.adapter.await_queue(InodeId(self.part.header.node), || !self.call.interrupt.is_raised());
+        let end = self.adapter.split.queue.open_end(&self.part);
+        end.is_some_and(|end| end / CHUNK * CHUNK < self.part.bytes().end)
     }
 
     /// Serves a part of a synchronous call.
@@ -344,21 +367,27 @@ impl<'work> Joining<'work> {
                 split.unfinished.note(unfinished.insert(*last), None);
             }
         };
-        let mut followers = if may_have_followers {
-            split.queue.gather(&part, note_last)
+        let (mut followers, is_open) = if may_have_followers {
+            split.queue.gather(
+                &part,
+                plan == Plan::Overwrite && submission == Submission::QueueFull,
+                note_last,
+            )
         } else {
             note_last(&part);
-            Vec::new()
+            (Vec::new(), false)
         };
+        let is_alone =
+            followers.is_empty() && unfinished.is_none() && self.written.get() == part.transfer.offset;
         let outcome = match plan {
-            Plan::Overwrite | Plan::Join if followers.is_empty() && unfinished.is_none() => return Ok(false),
-            Plan::Overwrite => self.write_gathered(&mut followers, Some(WriteKind::Offset)),
+            Plan::Overwrite | Plan::Join if is_alone => return Ok(false),
+            Plan::Overwrite => self.write_gathered(&mut followers, Some(WriteKind::Offset), is_open),
             Plan::Join => {
                 let is_plain = !followers.is_empty() && self.seen_kind(part) == WriteKind::Offset;
-                self.write_gathered(&mut followers, is_plain.then_some(WriteKind::Offset))
+                self.write_gathered(&mut followers, is_plain.then_some(WriteKind::Offset), false)
             }
             Plan::Extend(otherwise) => self
-                .write_gathered(&mut followers, Some(WriteKind::Unknown))
+                .write_gathered(&mut followers, Some(WriteKind::Unknown), false)
                 .map_err(|errno| if errno == AMBIGUOUS { otherwise } else { errno }),
             Plan::Fail(errno) => Err(errno),
             Plan::Wait | Plan::Serve => Err(Errno::IO),
@@ -371,15 +400,27 @@ impl<'work> Joining<'work> {
             (Some(last), Err(AMBIGUOUS)) => split.unfinished.note(&last, Some(Fate::Refused)),
             (Some(last), Err(_)) => split.unfinished.note(&last, Some(Fate::Failed)),
         }
+        // The followers get their requests back before they wake.
+        self.received.truncate(1);
         let outcome_of = |part: Part| if part.bytes().end <= self.written.get() { Ok(()) } else { outcome };
         for follower in followers {
-            let outcome = outcome_of(follower.part);
-            follower.finish(outcome.map(|()| Vec::new()));
+            match outcome_of(follower.part) {
+                Ok(()) if follower.part.bytes().end > self.written.get() => {
+                    follower.give_back(self.written.get())
+                }
+                outcome => follower.finish(outcome.map(|()| Vec::new())),
+            }
         }
         outcome_of(part).map(|()| reply(part.transfer.size)).map(|()| true)
     }
 
-    fn write_gathered(&mut self, followers: &mut Vec<Follower>, kind: Option<WriteKind>) -> Result<()> {
+    /// If the call `is_open`, only its whole chunks are written. Their answers make room for its further parts.
+    fn write_gathered(
+        &mut self,
+        followers: &mut Vec<Follower>,
+        kind: Option<WriteKind>,
+        mut is_open: bool,
+    ) -> Result<()> {
         let Self { adapter, node, part, .. } = *self;
         for follower in followers.iter() {
             self.received.push((follower.part.bytes(), follower.held.clone().ok_or(Errno::NOMEM)?));
@@ -394,18 +435,18 @@ impl<'work> Joining<'work> {
                 !adapter.may_be_append(node, &it.part) || self.seen_kind(it.part) == WriteKind::Offset
             };
             let count = followers.iter().take_while(goes_on).count();
+            is_open &= count == followers.len();
             // The others get their requests back before they wake.
             self.received.truncate(1 + count);
             followers.truncate(count);
         }
         let last = followers.last().map_or(part, |last| last.part);
-        let steps = steps(part.bytes().start..last.bytes().end);
+        let end = if is_open { last.bytes().end / CHUNK * CHUNK } else { last.bytes().end };
+        let steps = steps(self.written.get()..end.max(part.bytes().end));
         let kind = match &steps[..] {
-            [first, _, ..] if kind.is_none() => Some(adapter.classify_joined(
-                node,
-                &part.for_bytes(first),
-                &self.assemble(first, true)?.bytes,
-            )),
+            [first, _, ..] if kind.is_none() => {
+                Some(adapter.classify_joined(node, &part.for_bytes(first), &self.assemble(first)?.bytes))
+            }
             _ => kind,
         };
         if kind == Some(WriteKind::Offset) {
@@ -420,95 +461,77 @@ impl<'work> Joining<'work> {
 
     /// The kind of the write for which the caller is seen to have made `part`.
     fn seen_kind(&self, part: Part) -> WriteKind {
-        let assembled = self.assemble(&part.bytes(), true);
+        let assembled = self.assemble(&part.bytes());
         assembled.map_or(WriteKind::Unknown, |buffer| self.adapter.seen_kind(self.node, &part, &buffer.bytes))
     }
 
     /// Calls `accepted` once the last step can no longer fail. The steps end early at a bad address of the caller's.
-    fn write_steps(
-        &self,
-        steps: &[Range<u64>],
-        mut kind: Option<WriteKind>,
-        accepted: &dyn Fn(),
-    ) -> Result<()> {
-        let Self { adapter, node, part, .. } = *self;
-        let mut long_append = None;
+    fn write_steps(&self, steps: &[Range<u64>], kind: Option<WriteKind>, accepted: &dyn Fn()) -> Result<()> {
         let to_assemble =
             steps.iter().filter(|step| self.in_place(step).is_none()).map(|step| step.end - step.start);
         let longest = to_assemble.max().unwrap_or(0) as usize;
-        self.credit.set(self.memory.take_for_joining(longest, InodeId(part.header.node), self.call)?);
+        self.credit.set(self.memory.take_for_joining(longest, InodeId(self.part.header.node), self.call)?);
+        if steps.len() > 1 && kind != Some(WriteKind::Offset) {
+            let record = self.collect(steps)?;
+            return self.write_step(steps[0].start, &record, kind, &|| ());
+        }
         for (index, step) in steps.iter().enumerate() {
-            let buffer = self.assemble(step, long_append.is_none())?;
+            let buffer = self.assemble(step)?;
             self.resume_hold()?;
-            let bytes = step.start..step.start + buffer.bytes.len() as u64;
-            let joined = part.for_bytes(&bytes);
-            if index == 0 && steps.len() > 1 {
-                if kind == Some(WriteKind::Append)
-                    && bytes == *step
-                    && self.append_whole(&buffer.bytes, steps)?
-                {
-                    return Ok(());
-                }
-                if kind != Some(WriteKind::Offset) {
-                    let length = steps[steps.len() - 1].end - step.start;
-                    long_append =
-                        Some(adapter.client.begin_long_append(Handle(part.transfer.handle), length).errno()?);
-                }
-            }
-            let note = || {
-                self.written.set(bytes.end);
-                if index + 1 == steps.len() {
-                    accepted();
-                }
-            };
-            match adapter.write_joined(node, &joined, &buffer.bytes, Some(&buffer), Joined::Yes(kind), &note)
-            {
+            let is_last = index + 1 == steps.len();
+            match self.write_step(step.start, &buffer, kind, if is_last { accepted } else { &|| () }) {
                 // That error would say that nothing has changed.
                 Err(AMBIGUOUS) if index > 0 => return Err(Errno::IO),
                 outcome => outcome?,
             }
-            if bytes != *step {
+            if self.written.get() < step.end {
                 break;
             }
-            // A write of unknown kind has gone to its offset, and nobody else can write meanwhile.
-            kind = kind.filter(|&kind| kind == WriteKind::Append).or(Some(WriteKind::Offset));
         }
         Ok(())
     }
 
-    /// Stores an append of several steps, of which `first` has the first one's bytes, so that no failure leaves a part of it.
-    /// Returns false, having changed nothing, if there is no room to collect it, or meta's release takes no such record.
-    fn append_whole(&self, first: &[u8], steps: &[Range<u64>]) -> Result<bool> {
-        let (Self { adapter, node, part, .. }, start) = (self, steps[0].start);
-        let mut staging = Staging::new(self.memory, (steps[steps.len() - 1].end - start) as usize);
-        staging = staging.and_then(|mut it| it.extend(first).map(|()| it));
-        for step in &steps[1..] {
-            let bytes = self.assemble(step, true)?.bytes;
-            staging = staging.and_then(|mut it| it.extend(&bytes).map(|()| it));
-            if staging.is_err() || (bytes.len() as u64) < step.end - step.start {
-                break;
-            }
-        }
-        let staged = staging.and_then(Staging::finish);
-        let Ok(bytes) = staged.inspect_err(|error| {
-            tracing::warn!("a long append is written in steps, because it cannot be collected: {error}")
-        }) else {
-            return Ok(false);
+    fn write_step(
+        &self,
+        start: u64,
+        step: &ZeroCopyBuffer,
+        kind: Option<WriteKind>,
+        accepted: &dyn Fn(),
+    ) -> Result<()> {
+        let joined = self.part.for_bytes(&(start..start + step.bytes.len() as u64));
+        let note = || {
+            self.written.set(joined.bytes().end);
+            accepted();
         };
-        let whole = part.for_bytes(&(start..start + bytes.len() as u64));
-        let record = ZeroCopyBuffer { memory_bytes: bytes.len(), bytes };
-        let note = || self.written.set(whole.bytes().end);
-        match adapter.write_joined(
-            *node,
-            &whole,
-            &record.bytes,
-            Some(&record),
-            Joined::Yes(Some(WriteKind::Append)),
-            &note,
-        ) {
-            Err(Errno::MSGSIZE) => Ok(false),
-            outcome => outcome.map(|()| true),
-        }
+        self.adapter.write_joined(self.node, &joined, &step.bytes, Some(step), Joined::Yes(kind), &note)
+    }
+
+    /// Puts together a write of several steps that may be an append, so that no failure can leave a part of it.
+    fn collect(&self, steps: &[Range<u64>]) -> Result<ZeroCopyBuffer> {
+        let length = (steps[steps.len() - 1].end - steps[0].start) as usize;
+        let fill = |mut staging: std::io::Result<Staging>| {
+            for step in steps {
+                let Ok(filled) = &mut staging else { break };
+                let bytes = self.assemble(step)?.bytes;
+                staging = filled.extend(&bytes).and(staging);
+                if (bytes.len() as u64) < step.end - step.start {
+                    break;
+                }
+            }
+            Ok(staging.and_then(Staging::finish))
+        };
+        let bytes = match fill(Staging::new(self.memory, length))? {
+            Ok(bytes) => bytes,
+            Err(error) => {
+                tracing::warn!(
+                    length,
+                    "a long append exceeds `call-memory-mib`, since no temporary file can hold it: {error}"
+                );
+                let turn = self.memory.take_turn_beyond_budget(self.call)?;
+                fill(Staging::in_memory(turn, length))?.map_err(|_| Errno::NOMEM)?
+            }
+        };
+        Ok(ZeroCopyBuffer { memory_bytes: bytes.len(), bytes })
     }
 
     /// The step's bytes, if one request has them all in memory.
@@ -518,8 +541,7 @@ impl<'work> Joining<'work> {
         held.written_in_place((step.start - bytes.start) as usize..(step.end - bytes.start) as usize)
     }
 
-    /// Unless `is_patient`, another host may be waiting, so the caller's pages are awaited for a limited time.
-    fn assemble(&self, step: &Range<u64>, is_patient: bool) -> Result<ZeroCopyBuffer> {
+    fn assemble(&self, step: &Range<u64>) -> Result<ZeroCopyBuffer> {
         if let Some(buffer) = self.in_place(step) {
             return Ok(buffer);
         }
@@ -543,11 +565,10 @@ impl<'work> Joining<'work> {
             let may_wait = || {
                 // A caller whose pages are slow to come must not keep the memory from other writes.
                 self.credit.take();
-                let is_overdue = began.elapsed() >= MAX_WAIT_FOR_CALLER;
-                if is_overdue {
+                if began.elapsed() >= MAX_WAIT_FOR_CALLER {
                     self.let_hold_lapse(step.start);
                 }
-                !self.call.interrupt.is_raised() && (is_patient || !is_overdue)
+                !self.call.interrupt.is_raised()
             };
             buffer = self
                 .adapter

@@ -1,8 +1,7 @@
 //! Tells the client which processes have the descriptor of a lock that has been lost.
 
-use std::collections::HashSet;
-
 use catena_client::{Caller, Handle, Holders, InodeId, Inspector};
+use catena_os::collections::HashSet;
 
 use crate::fuse::abi::InHeader;
 use crate::fuse::{Inspections, processes};

@@ -1,6 +1,8 @@
 //! Corrects the range of an `fcntl` lock that counts from the end of the file. The kernel converts it by its remembered size, and its
 //! request does not say so.
 
+use std::io;
+
 use catena_client::InodeId;
 use rustix::io::{Errno, Result};
 
@@ -8,17 +10,18 @@ use super::{Adapter, ToErrno};
 use crate::fuse::abi::{InHeader, LOCK_FLOCK, LockIn};
 use crate::fuse::caller;
 use crate::fuse::caller_memory::CallerMemory;
+use crate::fuse::compat::{RawCall, Width};
 
 impl Adapter {
     pub(super) fn with_true_range(&self, node: u64, header: InHeader, mut request: LockIn) -> Result<LockIn> {
         if request.flags & LOCK_FLOCK != 0 {
             return Ok(request);
         }
-        let look = move || {
-            let [_, _, address, ..] = caller::arguments(header.pid, libc::SYS_fcntl)?;
-            CallerMemory::new(header.pid).lock_from_end(address)
+        let look = move || match caller::raw_call(header.pid).filter(|call| call.number == libc::SYS_fcntl) {
+            Some(call) => range_from_end(header.pid, call).ok(),
+            None => Some(None),
         };
-        match self.inspections.run(header, move || Some(look())) {
+        match self.inspections.run(header, look) {
             Some(Some((start, length))) => {
                 let size = self.client.size(InodeId(header.node)).errno()?;
                 (request.lock.start, request.lock.end) = first_and_last(size, start, length)?;
@@ -43,6 +46,21 @@ impl Adapter {
             Err(Errno::NOLCK)
         }
     }
+}
+
+/// The start and the length in the `struct flock` of the thread's `call`, if they count from the end of the file.
+fn range_from_end(thread: u32, call: RawCall) -> io::Result<Option<(i64, i64)>> {
+    let (memory, address, (offset, width)) =
+        (CallerMemory::new(thread), call.arguments[2], call.lock_offsets());
+    let whence = memory.array::<i16>(address, 2)?[1];
+    if i32::from(whence) != libc::SEEK_END {
+        return Ok(None);
+    }
+    let range = match width {
+        Width::Bits32 => memory.array::<i32>(address + offset, 2)?.into_iter().map(i64::from).collect(),
+        Width::Bits64 => memory.array::<i64>(address + offset, 2)?,
+    };
+    Ok(Some((range[0], range[1])))
 }
 
 /// A negative `length` ends before `start`, and zero has no end.

@@ -8,7 +8,10 @@ mod admission;
 mod allocate;
 mod attributes;
 mod copy;
+mod cut_reads;
 mod deleted;
+mod discards;
+mod gathered_reads;
 mod grafts;
 mod immutable;
 mod inherited;
@@ -30,6 +33,7 @@ mod permissions;
 mod read;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
+mod retried_opens;
 #[allow(dead_code, reason = "nothing settles yet")]
 mod settle;
 mod sizes;
@@ -39,9 +43,8 @@ mod write;
 mod write_backs;
 mod writes_in_flight;
 
-use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use catena_client::{Caller, Client, Handle, InodeId, Kind, ZeroCopyBuffer};
@@ -64,10 +67,12 @@ use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, GETATTR_FH, InHeader, Rename2In, TransferIn,
     WRITE_CACHE, WriteOut, opcode,
 };
+use crate::fuse::followed_nodes::FollowedNodes;
 use crate::fuse::{Device, Inspections, MappedNodes, ReadAheadSetting, Request, Retrievals, processes};
 use crate::kernel::access::Access;
 use crate::kernel::approvals::Approvals;
 use crate::kernel::baselines::Baselines;
+use crate::kernel::discards::Discards;
 use crate::kernel::files::Files;
 use crate::kernel::kept_pages::{Check, KeptPages};
 use crate::kernel::lease_waits::LeaseWaits;
@@ -81,6 +86,7 @@ use crate::kernel::windows::ReadAheadWindows;
 use crate::kernel::write_backs::WriteBacks;
 use crate::memory::{Memory, ReadData};
 use crate::split::SplitCalls;
+use crate::syncs::Syncs;
 
 /// Refuses a write or truncate that may rest on the kernel's stale size. Nothing has changed, and a second try works.
 /// That is what `EINTR` means, and it is the one error after which Python, Go, Rust and SQLite try again by themselves.
@@ -90,11 +96,14 @@ const AMBIGUOUS: Errno = Errno::INTR;
 pub struct Adapter {
     pub client: Client,
     pub is_read_only: bool,
-    /// On a mount that buffers no writes: the inherited handles that would.
-    handles_to_sync: Option<HashSet<Handle>>,
+    /// If not, every change is durable when it returns.
+    pub buffers_writes: Arc<AtomicBool>,
+    /// `None` if the mount has no sync block.
+    pub syncs: Option<Arc<Syncs>>,
     nodes: Arc<Nodes>,
     files: Arc<Files>,
     baselines: Arc<Baselines>,
+    discards: Arc<Discards>,
     windows: ReadAheadWindows,
     approvals: Approvals,
     retries: Retries,
@@ -148,14 +157,16 @@ impl Adapter {
         read_ahead: Option<ReadAheadSetting>,
         mapping_copy_bytes: usize,
         table: &RecoveryTable,
+        followed: FollowedNodes,
     ) -> anyhow::Result<Self> {
         let records = Records::open(table)?;
-        let files = Arc::new(Files::restore(device.clone(), &records)?);
+        let files = Arc::new(Files::restore(device.clone(), &records, followed)?);
         let (notified, holding, evicting) = (files.clone(), files.clone(), files.clone());
         client.inspect_with(lock_holders::ProcInspector::default());
         crate::kernel::page_reads::keep_threads_for_drops();
         client.on_stale_pages(move |inode| notified.drop_pages(inode));
-        client.on_held_write_back(move |inode, held| holding.drop_pages_outside(inode, held));
+        client
+            .on_held_write_back(move |inode, held, stalled| holding.drop_pages_outside(inode, held, stalled));
         let baselines =
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
         let adapter = Self {
@@ -167,10 +178,12 @@ impl Adapter {
             mapped: Arc::new(MappedNodes::create()?),
             client,
             is_read_only: false,
-            handles_to_sync: None,
+            buffers_writes: Arc::new(true.into()),
+            syncs: None,
             nodes: files.nodes(),
             files,
             baselines: Arc::new(baselines),
+            discards: Arc::new(Discards::restore(&records)?),
             windows: ReadAheadWindows::restore(read_ahead, &records)?,
             approvals: Approvals::restore(&records)?,
             retries: Retries::default(),
@@ -213,6 +226,9 @@ impl Adapter {
         if request.header.opcode == opcode::NOTIFY_REPLY {
             return self.retrievals.deliver(request).map(|()| None);
         }
+        if let Some(answer) = self.syncs.as_ref().and_then(|syncs| syncs.answer(&request)) {
+            return answer.map(|answer| answer.map(Answer::Small));
+        }
         if let Some(answer) = self.answer_for_own_file(&request).or_else(|| processes::answer_probe(&request))
         {
             return Ok(Some(Answer::Small(answer)));
@@ -220,8 +236,12 @@ impl Adapter {
         if let Some(answer) = self.answer_own_call(request.header) {
             return answer.map(|answer| Some(Answer::Small(answer)));
         }
+        if let Some(errno) = self.sizes.serve_supervisors_hold(&request) {
+            return Err(errno);
+        }
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
+        self.end_retry_unless_walking(request.header);
         self.admit(node, &request)?;
         if !admission::may_lead_to_change(&request)? {
             return self.answer_admitted(node, request, zero_copy, call, memory, reply_early);
@@ -248,17 +268,16 @@ impl Adapter {
             self.own_files.close(inode, header.opcode == opcode::FSYNC);
         }
         match header.opcode {
-            // The kernel has written back the stores to this node's pages, but not those to an alias's.
             opcode::FSYNC | opcode::FLUSH => {
-                let handle = Handle(arguments.clone().take()?);
-                self.files.drop_pages_of_aliases(inode, node, || match header.opcode {
-                    opcode::FSYNC => self.client.is_open_for_writing(inode),
-                    _ => self.client.is_writable(handle),
-                });
+                self.check_kept_pages(Check::File(inode));
+                let handle = arguments.clone().take()?;
+                self.await_survey(node, (header.opcode == opcode::FLUSH).then_some(handle));
+            }
+            opcode::RELEASE => {
+                let handle: u64 = arguments.clone().take()?;
+                self.discards.remove_if(node, |discard| discard.handle == handle);
                 self.check_kept_pages(Check::File(inode));
             }
-            opcode::RELEASE => self.check_kept_pages(Check::File(inode)),
-            opcode::SYNCFS => self.check_kept_pages(Check::All),
             _ => {}
         }
         Ok(Some(match header.opcode {
@@ -270,11 +289,14 @@ impl Adapter {
                 return self.write(node, header, transfer, bytes, zero_copy, &reply).map(|()| None);
             }
             opcode::COPY_FILE_RANGE => {
-                Answer::Small(encode(self.copy(node, header, arguments.take()?, call, memory)?))
+                let copy: CopyFileRangeIn = arguments.take()?;
+                let _answering = self.discards.answering(copy.target_node, header.unique);
+                reply_early(self.copy(node, header, copy, call, memory)?.as_bytes());
+                return Ok(None);
             }
             opcode::FALLOCATE => {
+                let _answering = self.discards.answering(node, header.unique);
                 let _zeroing = self.fallocate(node, header, arguments.take()?)?;
-                self.finish_inherited_resize(node)?;
                 reply_early(&[]);
                 return Ok(None);
             }
@@ -286,7 +308,6 @@ impl Adapter {
             }
             opcode::SETATTR => {
                 let (answer, _zeroing) = self.setattr(node, header, arguments.take()?)?;
-                self.finish_inherited_resize(node)?;
                 reply_early(&answer);
                 return Ok(None);
             }
@@ -331,8 +352,15 @@ impl Adapter {
         }))
     }
 
+    /// Serves `syncfs` and `sync`.
+    pub fn sync_all(&self) -> Result<()> {
+        self.check_kept_pages(Check::All);
+        self.client.sync_all().errno()
+    }
+
     /// Call before any request is refused with `errno`. Returns the error to send.
     pub fn prepare_refusal(&self, request: InHeader, errno: Errno, may_wait: &dyn Fn() -> bool) -> Errno {
+        self.end_retry_at_refusal(request);
         self.sizes.keep_lock_from_limited_appends(request, may_wait);
         self.deleted_directories.translate(request.node, errno)
     }
@@ -379,9 +407,9 @@ impl Adapter {
         }
         if found.kind == Kind::Directory {
             self.lookup_runs.begin(header.pid);
-        } else {
-            self.retries.end(header.pid);
         }
+        self.note_stat(node, header);
+        self.end_retry_after_getattr(header, &found);
         self.last_directories.note_getattr(header.pid, node, &found, parent);
         self.sizes.void_unless_same(node, found.size);
         Ok(if client.is_immutable(inode) {
@@ -408,14 +436,20 @@ impl Adapter {
             opcode::STATFS => self.statfs(inode),
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(header, arguments.take()?),
-            opcode::SETXATTR => self.setxattr(header, arguments),
-            opcode::REMOVEXATTR => self.removexattr(inode, arguments.name()?),
+            opcode::SETXATTR | opcode::REMOVEXATTR => {
+                let outcome = match header.opcode {
+                    opcode::SETXATTR => self.setxattr(header, arguments),
+                    _ => self.removexattr(inode, arguments.name()?),
+                };
+                self.sizes.deflate(node, None);
+                outcome
+            }
 
             opcode::CREATE => self
                 .create(header, node, arguments.take()?, arguments.name()?)
                 .inspect(|_| self.windows.prepare_open(None)),
             opcode::OPEN => self.open_found(node, header, arguments.take()?).map(encode),
-            opcode::SYNCFS => client.sync_all().errno().map(encode),
+            opcode::SYNCFS => self.sync_all().map(encode),
             // Errors from RELEASE reach nobody, so `close` commits here.
             opcode::FLUSH => {
                 let FlushIn { handle, lock_owner, .. } = arguments.take()?;

@@ -8,13 +8,12 @@ use zerocopy::IntoBytes;
 
 use super::attributes::entry_reply;
 use super::open::opened;
-use super::sizes::{Follower, InodeLock};
+use super::sizes::{InodeLock, must_follow};
 use super::{Adapter, ToErrno, encode, immutable};
 use crate::fuse::Arguments;
 use crate::fuse::abi::{
     CreateIn, Dirent, InHeader, MkdirIn, MknodIn, OpenOut, Rename2In, TransferIn, opcode,
 };
-use crate::fuse::caller::{self, SystemCall};
 use crate::kernel::lookup_runs::Earlier;
 use crate::kernel::nodes::Dentry;
 
@@ -63,7 +62,7 @@ impl Adapter {
         };
         self.note_symlink(header.pid, &found);
         self.correct_links(dentry, &found);
-        Ok(self.reply_with_entry(header, dentry, found))
+        self.reply_with_entry(header, dentry, found, None)
     }
 
     fn find(&self, header: InHeader, dentry: &Dentry) -> catena_client::Result<Attributes> {
@@ -71,16 +70,14 @@ impl Adapter {
             Entry::Inode(found) => Ok(found),
             Entry::Graft(volume) => self.attributes_of_graft(header, volume.root()),
         });
-        let Err(error) = &found else { return found };
-        if let Some(earlier) = self.retries.found_at(header.pid, dentry)
-            && error.errno() == libc::ENOENT
-            && self.inspections.run(header, move || caller::system_call(header.pid))
-                == Some(SystemCall::Create)
-            && let Ok(attributes) = self.client.getattr(earlier)
-        {
-            return Ok(attributes);
+        let found = match found {
+            Err(error) if error.errno() == libc::ENOENT => self.found_earlier(header, dentry).ok_or(error),
+            found => found,
+        };
+        match &found {
+            Ok(found) => self.end_retry_after_lookup(header, dentry, found),
+            Err(_) => self.retries.end(header.pid),
         }
-        self.retries.end(header.pid);
         found
     }
 
@@ -120,7 +117,9 @@ impl Adapter {
         lock.measure()?;
         self.write_back_stores(self.nodes.inode(node));
         self.entry(header, parent, name, |dentry| {
-            self.client.link(self.nodes.inode(node), dentry.parent, name).map(|found| lock.keep_size(found))
+            let linked = self.client.link(self.nodes.inode(node), dentry.parent, name);
+            self.sizes.deflate(node, Some(lock));
+            linked.map(|found| lock.keep_size(found))
         })
     }
 
@@ -146,13 +145,20 @@ impl Adapter {
     ) -> Result<Vec<u8>> {
         let dentry = self.nodes.dentry(parent, name);
         let found = find(&dentry).errno()?;
-        Ok(self.reply_with_entry(header, &dentry, found))
+        self.reply_with_entry(header, &dentry, found, None)
     }
 
-    fn reply_with_entry(&self, header: InHeader, dentry: &Dentry, mut attributes: Attributes) -> Vec<u8> {
+    /// `follower` is the handle of a `CREATE`, if that follows the size.
+    fn reply_with_entry(
+        &self,
+        header: InHeader,
+        dentry: &Dentry,
+        mut attributes: Attributes,
+        follower: Option<Handle>,
+    ) -> Result<Vec<u8>> {
         let Attributes { inode, kind, .. } = attributes;
         if self.client.is_immutable(inode) {
-            return self.view_entry_reply(dentry.parent, attributes);
+            return Ok(self.view_entry_reply(dentry.parent, attributes));
         }
         let thread = (header.opcode == opcode::LOOKUP).then_some(header.pid);
         let node = match kind {
@@ -165,11 +171,20 @@ impl Adapter {
             _ if thread.is_some() && self.may_hide_lost_rename(header, dentry, inode) => {
                 self.nodes.stand_in()
             }
-            Kind::File => {
-                if attributes.links > 1 && thread.is_some() {
+            Kind::File if thread.is_some() => {
+                if attributes.links > 1 {
                     self.sizes.avoid_voiding(inode);
                 }
-                self.files.select_node(&mut attributes, dentry)
+                self.sizes.select_found(dentry, &mut attributes)?
+            }
+            Kind::File if header.opcode == opcode::LINK => self.files.select_node(&mut attributes, dentry),
+            Kind::File => {
+                let latest_size =
+                    || self.client.follow_size(follower?).and_then(|_| self.client.size(inode)).ok();
+                // `EINTR` would say that nothing has changed.
+                self.sizes
+                    .select_created(header, dentry, &mut attributes, latest_size)
+                    .map_err(|_| Errno::IO)?
             }
             _ => self.nodes.select_node(&attributes, dentry),
         };
@@ -177,7 +192,7 @@ impl Adapter {
             opcode::LINK => self.nodes.replace_owners(node, &attributes),
             _ => self.apply_owners(node, header, &attributes),
         }
-        entry_reply(node, attributes)
+        Ok(entry_reply(node, attributes))
     }
 
     /// The kernel has just found no such name. It checks no permission on a file that it takes for new, and applies the
@@ -192,7 +207,7 @@ impl Adapter {
     ) -> Result<Vec<u8>> {
         let (dentry, options) = (self.nodes.dentry(parent, name), self.open_options(header, request.flags));
         let only_new = OpenOptions { exclusive: true, ..options };
-        let (mut attributes, open) = loop {
+        let (attributes, open) = loop {
             match self.client.create(dentry.parent, name, creator(header, request.mode), only_new).errno() {
                 Ok((attributes, handle)) => break (attributes, opened(handle)),
                 Err(Errno::EXIST) if !options.exclusive => {}
@@ -203,7 +218,7 @@ impl Adapter {
                     if let Entry::Inode(found) = entry
                         && found.kind == Kind::File
                     {
-                        self.retries.expect(header.pid, dentry, found.inode);
+                        self.expect_retry(header, dentry, found.inode);
                     }
                     return Err(Errno::STALE);
                 }
@@ -211,15 +226,17 @@ impl Adapter {
                 Err(errno) => return Err(errno),
             }
         };
-        let follower = Follower::of(header.pid, request.flags);
-        if follower.is_some()
-            && self.client.follow_size(Handle(open.handle)).is_ok()
-            && let Ok(size) = self.client.size(attributes.inode)
-        {
-            attributes.size = size;
-        }
-        let entry = self.reply_with_entry(header, &dentry, attributes);
-        self.sizes.note_follower(attributes.inode.0, follower);
+        let (node, handle) = (attributes.inode.0, Handle(open.handle));
+        let entry = self
+            .reply_with_entry(
+                header,
+                &dentry,
+                attributes,
+                must_follow(header.pid, request.flags).then_some(handle),
+            )
+            .and_then(|entry| self.list_if_readable(node, handle, request.flags).map(|()| entry))
+            .inspect_err(|_| drop(self.client.release(handle)))?;
+        self.note_opened(node, header, handle, request.flags);
         Ok([entry, encode(open)].concat())
     }
 
@@ -227,8 +244,11 @@ impl Adapter {
         let dentry = self.nodes.dentry(parent, name);
         let removed = self.client.last_found(dentry.parent, name);
         self.doubt_links(&dentry);
-        self.approvals
-            .request(header, &[&dentry], |by| self.client.remove_as(by, dentry.parent, name, directory))?;
+        let outcome = self
+            .approvals
+            .request(header, &[&dentry], |by| self.client.remove_as(by, dentry.parent, name, directory));
+        removed.into_iter().for_each(|removed| self.sizes.deflate(removed.0, None));
+        outcome?;
         removed.into_iter().for_each(|removed| self.nodes.note_removal(removed, &dentry));
         Ok(())
     }
@@ -271,7 +291,7 @@ impl Adapter {
         let rename = |by| self.client.rename_as(by, (from.parent, &from.name), (to.parent, &to.name), mode);
         self.doubt_links(&to);
         self.own_renames.forget(&to);
-        self.own_renames.run(&directories, || {
+        let outcome = self.own_renames.run(&directories, || {
             self.approvals.request(header, &[&from, &to], rename)?;
             match other {
                 Some(other) if mode == RenameMode::Exchange => self.nodes.note_move(other, &to, &from),
@@ -280,8 +300,9 @@ impl Adapter {
             }
             moved.into_iter().for_each(|moved| self.nodes.note_move(moved, &from, &to));
             Result::Ok(())
-        })?;
-        Ok(Vec::new())
+        });
+        moved.into_iter().chain(other).for_each(|locked| self.sizes.deflate(locked.0, None));
+        outcome.map(|()| Vec::new())
     }
 
     /// A rename or a link makes the file's writes durable, and the stores to its mappings are among them. Only a drop

@@ -1,9 +1,11 @@
 //! Opens and releases files.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use catena_client::{Handle, InodeId, OpenOptions};
 use rustix::io::Result;
 
-use super::sizes::Follower;
+use super::sizes::must_follow;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{self, InHeader, OpenIn, OpenOut};
 use crate::kernel::kept_pages::Check;
@@ -25,13 +27,21 @@ impl Adapter {
         let inode = InodeId(header.node);
         let open = self.open(inode, header, request)?;
         let handle = Handle(open.handle);
-        let follower = Follower::of(header.pid, request.flags);
-        self.sizes.note_follower(node, follower);
-        let follow = |()| if follower.is_some() { self.sizes.follow(inode, handle) } else { Ok(()) };
-        self.sizes.admit_open(node).and_then(follow).inspect_err(|_| drop(self.client.release(handle)))?;
+        let follows = must_follow(header.pid, request.flags);
+        self.list_if_readable(node, handle, request.flags)
+            .inspect_err(|_| drop(self.client.release(handle)))?;
+        let follow = |()| if follows { self.sizes.follow(inode, handle) } else { Ok(()) };
+        self.sizes.admit_open(node).and_then(follow).inspect_err(|_| _ = self.release(node, handle))?;
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);
+        self.note_opened(node, header, handle, request.flags);
         Ok(open)
+    }
+
+    /// Has the supervisor inflate the size if this process cannot.
+    pub(super) fn list_if_readable(&self, node: u64, handle: Handle, flags: i32) -> Result<()> {
+        let is_readable = matches!(flags & libc::O_ACCMODE, libc::O_RDONLY | libc::O_RDWR);
+        if is_readable { self.files.list(node, handle) } else { Ok(()) }
     }
 
     fn open(&self, inode: InodeId, header: InHeader, request: OpenIn) -> Result<OpenOut> {
@@ -56,7 +66,7 @@ impl Adapter {
     }
 
     pub(super) fn open_options(&self, header: InHeader, flags: i32) -> OpenOptions {
-        let options = OpenOptions::from_flags(if self.handles_to_sync.is_none() {
+        let options = OpenOptions::from_flags(if self.buffers_writes.load(SeqCst) {
             flags
         } else {
             flags | libc::O_DSYNC
@@ -67,6 +77,10 @@ impl Adapter {
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
         let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
+        self.files.unlist(node, handle);
+        let is_last = !self.client.is_open(inode);
+        self.files.change(node, |file| file.least_sizes.release(handle.0, is_last));
+        self.files.end_creation(node);
         if !self.client.is_open_for_writing(inode) {
             self.check_kept_pages(Check::ClosedFile(inode));
         }

@@ -203,7 +203,9 @@ impl Adapter {
             tracing::debug!("cannot keep the pages of a write-back: {outcome:?}");
         }
         let paid_at = &mut files.paid_at.lock()[pin as usize];
-        *paid_at = Some(paid_at.unwrap_or(began).max(began) + began.elapsed() * TIME_SHARE);
+        // On a busy host one open could use up the burst, and the rest of a read's buffer would not be kept.
+        let took = if pin == Pin::Likely { began.elapsed().min(BURST / 8) } else { began.elapsed() };
+        *paid_at = Some(paid_at.unwrap_or(began).max(began) + took * TIME_SHARE);
         is_kept.then_some(())
     }
 

@@ -6,7 +6,7 @@ use rustix::io::Result;
 use super::sizes::PageFit;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{InHeader, TransferIn};
-use crate::fuse::caller::{self, SystemCall};
+use crate::fuse::caller;
 use crate::kernel::page_reads::ReadWait;
 use crate::memory::ReadData;
 
@@ -39,7 +39,7 @@ impl Adapter {
         }
         let mut fit = PageFit::new(&self.sizes, node, bytes.clone());
         let call = move || caller::system_call(header.pid);
-        let may_be_fault = || self.inspections.run(header, call) != Some(SystemCall::Splice);
+        let may_be_fault = || self.inspections.run(header, call) != Some(caller::SystemCall::Splice);
         self.kept_pages.note_page_read(inode, node, bytes.clone());
         self.windows.note_page_read(node, bytes.clone());
         if self.client.is_open_for_writing(inode) {
@@ -52,7 +52,9 @@ impl Adapter {
             let mut wait = Some(self.lease_waits.begin(header, bytes.clone(), interrupt.clone()));
             let filled = self.files.read_pages(inode, node, bytes.clone(), changes, || {
                 let size = lease.acquire().errno()?;
-                fit.await_followers(size)?;
+                if !fit.await_followers(size)? {
+                    return Ok(None);
+                }
                 drop(wait.take());
                 // Under this lease it asks meta nothing, and the size is raised below.
                 self.client.follow_size(handle).errno()?;
@@ -64,12 +66,16 @@ impl Adapter {
                 Ok(fit.end(&filled, may_be_fault)?.then_some(filled))
             })?;
             // Drops no longer go around this read, so one that begins after this check drops these pages too.
-            if let Some(filled) = filled.filter(|_| lease.holds()) {
+            if let Some(filled) =
+                filled.filter(|it| lease.holds() && self.sizes.may_fill(node, header, it.length() < length))
+            {
                 break filled;
             }
         };
+        lease.record_user(header.pid, request.offset, caller::watch_progress(header.pid));
         if self.client.is_open_for_writing(inode) {
             self.baselines.record(inode, node, request.offset, &filled.joined());
+            self.keep_stores_from_discard(node, &bytes)?;
         }
         Ok(filled)
     }

@@ -24,7 +24,6 @@ impl Adapter {
             return Ok(Answer::Read { filled, _listed: None });
         }
         self.sizes.follow(InodeId(header.node), Handle(request.handle))?;
-        self.write_back_aliases(node, &request);
         let mut listed = self.files.read_buffers.begin(header);
         let filled = self.read_part(Part { header, transfer: request }, call, memory)?;
         let bytes = request.offset..request.offset.saturating_add(filled.length() as u64);
@@ -49,13 +48,6 @@ impl Adapter {
             }
         }
         Ok(filled)
-    }
-
-    /// Call before a direct read.
-    pub(super) fn write_back_aliases(&self, node: u64, read: &TransferIn) {
-        let (inode, bytes) =
-            (self.nodes.inode(node), read.offset..read.offset.saturating_add(read.size.into()));
-        self.files.write_back_aliases(inode, node, bytes, || self.client.is_open_for_writing(inode));
     }
 
     fn read(

@@ -5,6 +5,7 @@
 //! | Nodes, their dentries and renamers; retried opens | Exact | Exact |
 //! | Lookup counts and readers' handles | Too many, by the requests that were in flight: see [`Leftovers`] | Exact |
 //! | A file's remembered size | An upper bound, until the kernel is asked | The same |
+//! | The supervisor's inflations | Exact, from [its list](crate::fuse::followed_nodes) | The same |
 //! | Pages | Dropped, as their leases are gone | Dropped |
 //! | Baselines | Hashes and recent copies, so an older page that another writer changed too cannot be merged | Hashes and copies |
 //! | Kept pages | Lost | Checked, and then lost |
@@ -58,6 +59,8 @@ impl Adapter {
 
     /// Saves the state that a crash would lose. No request may be in progress, and no [raise](Self::stop_raises).
     pub fn hand_over(&self) -> anyhow::Result<HandedOver> {
+        self.await_paused_discards()?;
+        self.files.heed_all_inflations();
         self.records.check_complete()?;
         let mut records = self.baselines.hand_over()?;
         records.extend(self.approvals.hand_over(&self.records)?);
@@ -65,14 +68,20 @@ impl Adapter {
         Ok(HandedOver { _records: records })
     }
 
-    /// Call after [`Self::hand_over`], before any lease goes back.
-    pub fn drop_last_pages(&self) {
-        self.mapped.drop_pages(&self.device, |node| self.client.may_have_pages(self.nodes.inode(node)));
+    /// Call after [`Self::hand_over`], before any lease goes back. Returns false if some pages may be left.
+    pub fn drop_last_pages(&self) -> bool {
+        self.mapped.drop_pages(&self.device, |node| self.client.may_have_pages(self.nodes.inode(node)))
     }
 
     /// Starts the work that waits for requests to be served, and so must not hold up the start.
     pub(super) fn take_over(&self) -> anyhow::Result<()> {
         self.baselines.free_all_unless(|inode| self.client.is_open_for_writing(inode));
+        self.report_unpaused_discards();
+        for (handle, inode, _) in self.client.open_handles() {
+            if self.client.is_following(inode) {
+                self.files.list(inode.0, handle)?;
+            }
+        }
         for node in self.files.with_pages() {
             let inode = self.nodes.inode(node);
             if self.client.is_open(inode) {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use catena_client::{Creator, InodeId, Requester};
+use catena_client::{Creator, InodeId, Omission, Requester};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
@@ -15,6 +15,8 @@ use crate::snapshots::{self, Change, Reply, Request};
 const MAX_PERMITS: usize = 4096;
 /// So many fit in one reply even with the longest names, of which each byte may be encoded in two.
 const SNAPSHOTS_PER_REPLY: usize = 20;
+/// More than the rest of an encoded [`Omission`] takes, or the rest of a reply.
+const BYTES_BESIDE_PATH: usize = 32;
 
 /// The permits that have been asked for and not used yet, oldest first.
 #[derive(Default)]
@@ -67,6 +69,16 @@ impl Adapter {
                 Ok(Reply::Snapshots(all.filter(|it| it.root > after).take(SNAPSHOTS_PER_REPLY).collect()))
             }
             Request::ListSchedules => self.client.list_schedules(InodeId(header.node)).map(Reply::Schedules),
+            Request::ListOmissions { name, skipped } => {
+                let all =
+                    self.client.list_omissions(Requester::user(header.uid), InodeId(header.node), &name)?;
+                let mut bytes = 0;
+                let fits = |file: &Omission| {
+                    bytes += 2 * file.path.len() + BYTES_BESIDE_PATH;
+                    bytes < snapshots::BUFFER_BYTES - BYTES_BESIDE_PATH
+                };
+                Ok(Reply::Omissions(all.into_iter().skip(skipped).take_while(fits).collect()))
+            }
             Request::Change { permit, change } => match self.permits.take(header.uid, permit) {
                 Some(directory) => self.change_snapshots(header, directory, change).map(|()| Reply::Done),
                 None => Ok(Reply::UnknownPermit),

@@ -62,7 +62,7 @@ impl Adapter {
         if self.client.is_following(inode) && (size != found.size || !self.client.may_have_pages(inode)) {
             self.sizes.raise(node, true, &|| Ok(size))?;
         }
-        self.sizes.show_to_aliases(node, size).map(|()| (size, keeper))
+        Ok((size, keeper))
     }
 
     /// For `changes` that came through an open file. Returns those that are safe to make.

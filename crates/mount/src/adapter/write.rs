@@ -8,11 +8,14 @@ use rustix::io::{Errno, Result};
 
 use super::{AMBIGUOUS, Adapter, ToErrno, is_write_back};
 use crate::fuse::abi::{self, InHeader, TransferIn};
+use crate::fuse::caller;
 use crate::fuse::own_calls::remembered_size;
+use crate::kernel::least_sizes::Since;
 use crate::kernel::refusals::{Place, Repetition, WriteId, decide};
 use crate::kernel::sizes::Shown;
 use crate::kernel::write_kind::Received;
 use crate::split::Part;
+use crate::split::steps::first_step;
 
 /// After an early reply the writer's next request wakes another thread, which costs more than a small copy.
 const MIN_EARLY_REPLY_BYTES: usize = 1 << 20;
@@ -67,7 +70,12 @@ impl Adapter {
             known_kind.map_or(is_at_size || write.has_o_append(), |kind| kind != WriteKind::Offset);
         let answer = |is_early: bool| {
             if !is_answered.replace(true) {
-                self.sizes.change(node, |it| it.end_write(header.unique, end, joined == Joined::No));
+                self.files.change(node, |file| {
+                    file.size.end_write(header.unique, end, joined == Joined::No);
+                    if caller_waits {
+                        file.least_sizes.note_call(header.pid, Since { request: header.number(), size: end });
+                    }
+                });
                 if !is_early {
                     self.sizes.deflate(node, None);
                 }
@@ -75,11 +83,11 @@ impl Adapter {
             }
         };
         let in_place = Shown::Write { request: header.unique, end };
-        let accepted = || {
+        let accepted = |followed_size| {
             if bytes.len() >= MIN_EARLY_REPLY_BYTES
                 && self.files.nodes_with_pages(inode).is_empty()
-                && !self.is_inherited(node, Handle(request.handle))
-                && self.sizes.may_answer_early(node, in_place)
+                && !self.must_sync(Handle(request.handle))
+                && self.sizes.may_answer_early(node, in_place, followed_size)
             {
                 answer(true);
             }
@@ -92,26 +100,13 @@ impl Adapter {
             zero_copy,
             ends_with_sync: request.flags & libc::O_DSYNC != 0,
         };
-        let uncopied = self.length_already_copied(part).map(|length| &bytes[length.min(bytes.len())..]);
         let changed = self.files.exposed_by(node, request.offset..if may_be_append { u64::MAX } else { end });
         self.files
-            .change_bytes(inode, node, changed, || match uncopied {
-                None => self.store(node, write, may_be_append, known_kind, options),
-                Some([]) => self.finish_inherited(node, Handle(request.handle)),
-                Some(bytes) => {
-                    let request = part.for_bytes(&(end - bytes.len() as u64..end)).transfer;
-                    let options = WriteOptions { zero_copy: None, ..options };
-                    self.store(
-                        node,
-                        Received { request, bytes, ..write },
-                        false,
-                        Some(WriteKind::Offset),
-                        options,
-                    )
-                }
+            .change_bytes(inode, node, changed, || {
+                self.store(node, write, may_be_append, known_kind, options)
             })
             .inspect_err(|&errno| {
-                self.sizes.change(node, |it| it.fail_write(header.unique));
+                self.note_failed_write(node, header);
                 self.sizes.deflate(node, None);
                 if errno != AMBIGUOUS {
                     self.sizes.catch_up_soon(inode);
@@ -122,6 +117,25 @@ impl Adapter {
             answer(false);
         }
         Ok(())
+    }
+
+    /// The error for a program's write. Programs that use io_uring repeat a write after `EAGAIN`, and seldom after `EINTR`.
+    pub fn error_for_write(&self, write: &Part, errno: Errno) -> Errno {
+        let thread = write.header.pid;
+        let is_from_ring =
+            || self.inspections.run(write.header, move || Some(caller::is_io_uring_worker(thread)));
+        if errno == AMBIGUOUS && write.has_o_append() && is_from_ring() == Some(true) {
+            Errno::AGAIN
+        } else {
+            errno
+        }
+    }
+
+    pub(super) fn note_failed_write(&self, node: u64, header: InHeader) {
+        self.files.change(node, |file| {
+            file.size.fail_write(header.unique);
+            file.least_sizes.forget_call(header.pid);
+        });
     }
 
     fn store(
@@ -150,7 +164,7 @@ impl Adapter {
         if options.ends_with_sync {
             self.client.sync_own_writes(handle).errno()?;
         }
-        self.finish_inherited(node, handle)
+        self.finish_inherited(handle)
     }
 
     /// Runs only if the kind makes a difference, since it may have to inspect the caller, and to ask the kernel for its size.
@@ -160,9 +174,16 @@ impl Adapter {
         if !write.caller_waits && self.sizes.look(node, |it| it.may_be(offset)) {
             self.sizes.adjust_soon(node);
         }
+        // A ring's entry may be another write's, so its append must also be where the kernel puts appends.
+        let is_certain = || {
+            offset == self.sizes.look(node, |it| it.high())
+                || !(self.may_continue_append(node, offset)
+                    || caller::is_io_uring_worker(header.pid)
+                    || caller::waits_in_asynchronous_write(header.pid))
+        };
         let place = match seen {
             WriteKind::Offset => return seen,
-            WriteKind::Append if write.caller_waits && !self.may_continue_append(node, offset) => {
+            WriteKind::Append if write.caller_waits && is_certain() => {
                 return seen;
             }
             _ => self.place(node, offset, header.unique),
@@ -230,6 +251,8 @@ impl Adapter {
     }
 }
 
-fn identify(write: Received) -> WriteId {
-    WriteId { offset: write.request.offset, hash: xxh3_64(write.bytes) }
+/// A long write is classified by its first step, so only that counts.
+fn identify(Received { request: TransferIn { offset, .. }, bytes, .. }: Received) -> WriteId {
+    let length = first_step(offset, bytes.len() as u64).map_or(0, |step| step.end as usize);
+    WriteId { offset, hash: xxh3_64(&bytes[..length]) }
 }

@@ -109,7 +109,8 @@ impl Adapter {
         // An older kernel drops a page before its write-back has arrived, so the page's absence proves nothing.
         let report = |inode| {
             if is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
-                self.client.record_lost_stores(inode);
+                let cause = "a read filled a page of a mapping after the kernel had dropped that page";
+                self.client.record_lost_stores(inode, cause);
             }
         };
         self.kept_pages.check(check, is_absent, report);

@@ -1,15 +1,16 @@
-//! What a mount of the type `fuseblk` needs. Up to Linux 7.3 at least, it is the only type to which the kernel passes `syncfs` on.
+//! What a mount of the type `fuseblk` needs. Up to Linux 7.3 at least, it is the only type that can learn of `syncfs`.
 //!
-//! Such a mount names a block device, which the kernel never reads. Its other difference is a danger: whoever drops the
-//! last reference to the mount waits, unkillably, for the answer to a `DESTROY` request. That must never be a process of
-//! the mount itself while it has `/dev/fuse` open, and the answer must come even if no process serves.
+//! Such a mount names a block device. From Linux 6.18 the kernel sends it `SYNCFS`, and the device is empty. Before that,
+//! the device holds the [sync block](super::sync_block).
+//!
+//! The type's other difference is a danger: whoever drops the last reference to the mount waits, unkillably, for the answer
+//! to a `DESTROY` request. That must never be a process of the mount itself while it has `/dev/fuse` open, and the answer
+//! must come even if no process serves.
 
 use std::fs::File;
-use std::io::{Error, IoSlice};
-use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd};
+use std::io::Error;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::DirBuilderExt;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -17,13 +18,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
 use rustix::io::{Errno, FdFlags};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use super::{Device, MAX_REQUEST_BYTES, Request};
+use super::sync_block::StandIn;
+use super::{Device, MAX_REQUEST_BYTES, Request, is_linux_at_least, late_close};
 use crate::kernel::nodes::ROOT_NODE;
 
-const MIN_KERNEL: (u32, u32) = (6, 18);
+const SENDS_SYNCFS: (u32, u32) = (6, 18);
 const DESTROY_INTERVAL: Duration = Duration::from_millis(100);
 /// From `linux/loop.h`.
 const LOOP_CTL_GET_FREE: libc::Ioctl = 0x4C82;
@@ -36,34 +37,60 @@ const CONFIG_FLAGS: usize = 15;
 /// Another process may take the device that was found free.
 const MAX_ATTEMPTS: usize = 100;
 
-/// An empty loop device, which the kernel frees once it is neither open nor mounted.
+/// How a mount is to learn of `syncfs` and `sync`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SyncPath {
+    None,
+    Request,
+    Block,
+}
+
+impl SyncPath {
+    pub fn of_this_kernel() -> Self {
+        if is_linux_at_least(SENDS_SYNCFS) { Self::Request } else { Self::Block }
+    }
+}
+
+/// A loop device, which the kernel frees once it is neither open nor mounted.
 pub(super) struct LoopDevice {
     path: PathBuf,
-    _open: File,
+    file: File,
+}
+
+impl AsFd for LoopDevice {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
 }
 
 impl LoopDevice {
-    fn new() -> Result<Self> {
-        let open = |path: &Path| {
-            let opened = File::options().read(true).write(true).open(path);
-            opened.with_context(|| format!("cannot open {}", path.display()))
-        };
-        let (control, empty) =
-            (open(Path::new("/dev/loop-control"))?, memfd_create("catena", MemfdFlags::CLOEXEC)?);
+    pub fn open(path: PathBuf) -> Result<Self> {
+        Ok(Self { file: open_for_writing(&path)?, path })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn attach(backing: BorrowedFd) -> Result<Self> {
+        let control = open_for_writing(Path::new("/dev/loop-control"))?;
         let mut config = [0; CONFIG_WORDS];
-        (config[CONFIG_FD], config[CONFIG_FLAGS]) = (empty.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR);
+        (config[CONFIG_FD], config[CONFIG_FLAGS]) = (backing.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR);
         for _ in 0..MAX_ATTEMPTS {
             // SAFETY: this request takes no argument.
             let number = unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE) };
             ensure!(number >= 0, "cannot get a loop device: {}", Error::last_os_error());
-            let path = PathBuf::from(format!("/dev/loop{number}"));
-            let device = open(&path)?;
+            let device = Self::open(format!("/dev/loop{number}").into())?;
             // SAFETY: the kernel only reads a `struct loop_config`, which is as long as `config`.
-            if unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE, config.as_ptr()) } == 0 {
-                return Ok(Self { path, _open: device });
+            if unsafe { libc::ioctl(device.file.as_raw_fd(), LOOP_CONFIGURE, config.as_ptr()) } == 0 {
+                return Ok(device);
             }
             let error = Error::last_os_error();
-            ensure!(error.raw_os_error() == Some(libc::EBUSY), "cannot set up {}: {error}", path.display());
+            ensure!(
+                error.raw_os_error() == Some(libc::EBUSY),
+                "cannot set up {}: {error}",
+                device.path.display()
+            );
         }
         bail!("every loop device that the kernel offers is in use")
     }
@@ -95,28 +122,28 @@ impl LoopDevice {
     }
 }
 
-/// Call before the first serving process starts.
-pub(super) fn prepare() -> Result<LoopDevice> {
-    let release = rustix::system::uname().release().to_string_lossy().into_owned();
-    let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map(|it| it.parse().ok());
-    let version = numbers.next().flatten().zip(numbers.next().flatten());
-    ensure!(version >= Some(MIN_KERNEL), "that needs Linux 6.18 or later, and this is {release}");
-    let device = LoopDevice::new()?;
-    hold_namespace().context("cannot keep the mount namespace")?;
-    Ok(device)
+pub(super) fn open_for_writing(path: &Path) -> Result<File> {
+    let opened = File::options().read(true).write(true).open(path);
+    opened.with_context(|| format!("cannot open {}", path.display()))
 }
 
-/// The last process of a mount namespace otherwise unmounts before the kernel has closed its files.
-///
-/// An exiting process closes a file that is queued on a socket only after its own descriptors, and `/dev/fuse` may be such a
-/// file. So the namespace is queued on a socket too. Every later process of the mount inherits that socket.
+/// Call before the first serving process starts.
+pub(super) fn prepare(path: SyncPath) -> Result<(LoopDevice, Option<StandIn>)> {
+    let prepared = match path {
+        SyncPath::None => bail!("--syncfs is false"),
+        SyncPath::Request => {
+            (LoopDevice::attach(memfd_create("catena", MemfdFlags::CLOEXEC)?.as_fd())?, None)
+        }
+        SyncPath::Block => StandIn::create().map(|(stand_in, device)| (device, Some(stand_in)))?,
+    };
+    hold_namespace().context("cannot keep the mount namespace")?;
+    Ok(prepared)
+}
+
+/// The last process of a mount namespace otherwise unmounts before the kernel has closed its files. Every later process of
+/// the mount inherits the socket.
 fn hold_namespace() -> std::io::Result<()> {
-    let namespace = File::open("/proc/self/ns/mnt")?;
-    let (sender, holder) = UnixStream::pair()?;
-    let (mut space, sent) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [namespace.as_fd()]);
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&sent));
-    rustix::net::sendmsg(&sender, &[IoSlice::new(&[0])], &mut control, SendFlags::empty())?;
+    let holder = late_close::until_last_round(File::open("/proc/self/ns/mnt")?)?;
     rustix::io::fcntl_setfd(&holder, FdFlags::empty())?;
     std::mem::forget(holder);
     Ok(())
@@ -151,7 +178,8 @@ fn refuse_requests(device: &Device) {
     }
 }
 
-/// What an exiting process's descriptors keep mounted is unmounted after all of them have been closed.
-pub(super) fn hold_until_exit(path: &Path) -> rustix::io::Result<()> {
-    rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).map(std::mem::forget)
+/// Keeps the mount until this process has exited, and its other files have been closed.
+pub(super) fn hold_until_exit(path: &Path) -> std::io::Result<()> {
+    let root = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    late_close::until_last_round(root).map(std::mem::forget)
 }

@@ -17,23 +17,28 @@ use rustix::thread::CapabilitySet;
 use super::abi::InHeader;
 use super::caller_memory::{CallerWrite, Source, Submission};
 use super::compat::{RawCall, Width};
+use super::core_signals::shows_core_signal;
 use super::inspections::open_proc;
+use super::kernel_functions;
 use super::thread_state::{ProcessorUse, ThreadState};
 
 /// The processor time that a thread may use between sending a request and sleeping. It takes microseconds, but a
 /// running thread's count can lag by a tick of 10 ms.
-const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
+pub const MAX_RUN_TIME_BEFORE_SLEEP: Duration = Duration::from_millis(20);
 /// The pause between two looks at a thread starts here, and grows by a quarter each time.
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Far longer than a thread takes to act on an answer.
+const AMPLE_RUN_TIME: Duration = Duration::from_micros(500);
 /// The place of the `PF_` flags, for [`stat_field`].
 const FLAGS: usize = 6;
 /// About 7 ms of pauses.
 const BRIEF_POLLS: usize = 20;
 
-/// The kernel turns every fatal signal into a pending SIGKILL on each thread.
+/// The kernel turns a fatal signal into a pending SIGKILL on each thread, unless it dumps core.
 pub fn is_dying(thread: u32) -> bool {
-    shows_sigkill(&read_whole(thread, "status").unwrap_or_default())
+    let status = read_whole(thread, "status").unwrap_or_default();
+    shows_sigkill(&status) || shows_core_signal(&status)
 }
 
 pub(super) fn shows_sigkill(status: &str) -> bool {
@@ -115,11 +120,13 @@ pub(super) fn shows_memory(status: &str) -> bool {
 
 /// The kernel function in which the thread sleeps. It is "0" if the thread has woken, or has only just gone to sleep.
 pub fn waiting_function(thread: u32) -> io::Result<String> {
+    kernel_functions::check()?;
     read(thread, "wchan")
 }
 
 /// The kernel functions through which the thread went to sleep. `Ok(None)` if it ran during the look.
 pub fn kernel_stack(thread: u32) -> io::Result<Option<String>> {
+    kernel_functions::check()?;
     let (used, was_asleep) = (ProcessorUse::of(&directory(thread)), !is_runnable(thread));
     let stack = io::read_to_string(open_proc(thread, "stack")?)?;
     Ok((was_asleep && !is_runnable(thread) && ProcessorUse::of(&directory(thread)) == used).then_some(stack))
@@ -144,7 +151,7 @@ pub fn may_await_answer(thread: u32) -> bool {
             return false;
         }
         let function = read(thread, "wchan").unwrap_or_default();
-        if function != "0" {
+        if function != "0" && kernel_functions::are_known() {
             return function.contains("request_wait_answer") || function.contains("fuse_");
         }
     }
@@ -167,19 +174,26 @@ pub fn is_runnable(thread: u32) -> bool {
     ThreadState::of(&directory(thread)) == ThreadState::Runnable
 }
 
+/// The result is true for as long as [`await_progress`] would wait, if that began with the result's first call.
+pub fn watch_progress(thread: u32) -> impl FnMut() -> bool {
+    let mut first = None;
+    move || {
+        is_runnable(thread)
+            && run_time(thread).is_some_and(|time| time <= *first.get_or_insert(time) + AMPLE_RUN_TIME)
+    }
+}
+
 /// Returns once a thread that has been answered has acted on the answer: it sleeps again, or has had the processor for
 /// far longer than that takes. A thread that waits for a core is waited for, however long that takes.
 pub fn await_progress(thread: u32) {
-    const AMPLE: Duration = Duration::from_micros(500);
-    let Some(first) = run_time(thread) else { return };
-    let mut pause = AMPLE;
-    while is_runnable(thread) && run_time(thread).is_some_and(|time| time <= first + AMPLE) {
+    let (mut is_waiting, mut pause) = (watch_progress(thread), AMPLE_RUN_TIME);
+    while is_waiting() {
         std::thread::sleep(pause);
         pause = MAX_POLL_INTERVAL.min(pause + pause / 4);
     }
 }
 
-/// A thread's truncate, punch or other change of attributes, which has been answered.
+/// A thread's truncate, punch, copy or other change of attributes, which has been answered.
 pub struct AnsweredCall {
     thread: u32,
     /// How long the thread had run its own code when it was first seen running.
@@ -208,11 +222,11 @@ impl AnsweredCall {
                     it == "0" || ["folio", "page", "mapping"].iter().any(|word| it.contains(word))
                 };
                 let is_other_call = |line: String| {
+                    let call = RawCall::parse(&line).filter(|call| !call.may_have_32_bits()).map(interpret);
+                    let is_copy = line.starts_with(&format!("{} ", libc::SYS_copy_file_range));
                     line.starts_with('-')
-                        || matches!(
-                            RawCall::parse(&line).filter(|call| !call.may_have_32_bits()).map(interpret),
-                            Some(SystemCall::Write(_) | SystemCall::Read { .. } | SystemCall::Splice)
-                        )
+                        || matches!(call, Some(SystemCall::Write(_) | SystemCall::Read { .. }))
+                        || (call == Some(SystemCall::Splice) && !is_copy)
                 };
                 !read(thread, "wchan").map_or(true, may_await_page)
                     || (read(thread, "syscall").is_ok_and(is_other_call) && !is_io_uring_worker(thread))
@@ -324,7 +338,8 @@ pub fn may_change_attributes(thread: u32) -> Option<bool> {
     })
 }
 
-fn raw_call(thread: u32) -> Option<RawCall> {
+/// As [`system_call`], this waits.
+pub fn raw_call(thread: u32) -> Option<RawCall> {
     system_call(thread)?;
     Some(RawCall::parse(&read(thread, "syscall").ok()?)?.to_native(thread))
 }
@@ -428,7 +443,8 @@ fn interpret(RawCall { number, arguments, width, .. }: RawCall) -> SystemCall {
     }
 }
 
-fn run_time(thread: u32) -> Option<Duration> {
+/// The processor time that the thread has used.
+pub fn run_time(thread: u32) -> Option<Duration> {
     ProcessorUse::of(&directory(thread)).map(|used| used.run_time)
 }
 

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::io::Errno;
 use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -216,6 +217,26 @@ impl CallerMemory {
         Some(inodes)
     }
 
+    /// Whether the thread has a mapping on this device that `is_wanted`, given its inode and whether it is shared. `ESRCH` means that it
+    /// showed no mapping at all.
+    pub fn maps_file(
+        &self,
+        device: super::DeviceNumber,
+        is_wanted: impl Fn(u64, bool) -> bool,
+    ) -> io::Result<bool> {
+        let device = device.as_in_proc();
+        let found = self.any_mapping(|line| {
+            let mut words = line.split(' ');
+            let is_shared = words.nth(1).is_some_and(|rights| rights.ends_with('s'));
+            words.nth(1) == Some(&device)
+                && words
+                    .next()
+                    .and_then(|it| it.parse().ok())
+                    .is_some_and(|inode| is_wanted(inode, is_shared))
+        });
+        found.ok_or_else(|| open_proc(self.thread, "maps").err().unwrap_or(Errno::SRCH.into()))
+    }
+
     /// The buffers of a call.
     pub fn segments(&self, source: Source) -> io::Result<Segments> {
         self.parts(source).map(|parts| Segments::new(self.thread, parts))
@@ -302,12 +323,6 @@ impl CallerMemory {
         Some(path)
     }
 
-    /// The start and the length in the `struct flock` at `address`, if they count from the end of the file.
-    pub fn lock_from_end(&self, address: u64) -> Option<(i64, i64)> {
-        let [kind_and_whence, start, length] = self.array::<i64>(address, 3).ok()?[..] else { return None };
-        (kind_and_whence.as_bytes()[2..4] == *(libc::SEEK_END as i16).as_bytes()).then_some((start, length))
-    }
-
     fn is_present(&self, addresses: Range<u64>) -> io::Result<bool> {
         let pages = addresses.start / page_size() as u64..addresses.end.div_ceil(page_size() as u64);
         let mut entries = vec![0u64; (pages.end - pages.start) as usize];
@@ -334,7 +349,7 @@ impl CallerMemory {
         }
     }
 
-    fn array<T: Clone + FromBytes + IntoBytes>(&self, address: u64, count: u64) -> io::Result<Vec<T>> {
+    pub fn array<T: Clone + FromBytes + IntoBytes>(&self, address: u64, count: u64) -> io::Result<Vec<T>> {
         let mut array = vec![T::new_zeroed(); count as usize];
         self.file()?.read_exact_at(array.as_mut_bytes(), address).map(|()| array)
     }

@@ -19,7 +19,7 @@ const NATIVE_INSTRUCTION: &[u8] = if IS_X86 { &[0x0F, 0x05] } else { &[0x01, 0x0
 
 const FTRUNCATE64: c_long = 194;
 /// Each call's native number, and its numbers on i386 and on ARM.
-const NUMBERS: [(c_long, c_long, c_long); 21] = [
+const NUMBERS: [(c_long, c_long, c_long); 25] = [
     (libc::SYS_read, 3, 3),
     (libc::SYS_write, 4, 4),
     (libc::SYS_readv, 145, 145),
@@ -41,6 +41,10 @@ const NUMBERS: [(c_long, c_long, c_long); 21] = [
     (libc::SYS_sendfile, 239, 239),
     (libc::SYS_splice, 313, 340),
     (libc::SYS_copy_file_range, 377, 391),
+    (libc::SYS_fcntl, 55, 55),
+    (libc::SYS_fcntl, 221, 221),
+    (libc::SYS_openat, 295, 322),
+    (libc::SYS_openat2, 437, 437),
 ];
 
 /// A line of `/proc/TID/syscall`.
@@ -84,6 +88,18 @@ impl RawCall {
             read.is_ok() && found != NATIVE_INSTRUCTION
         };
         if self.may_have_32_bits() && has_other_instruction() { self.translate() } else { self }
+    }
+
+    /// For an `fcntl` about a lock: where its `struct flock` has the start, and how long that field is. The length follows it.
+    pub fn lock_offsets(&self) -> (u64, Width) {
+        let has_short_offsets =
+            matches!(self.arguments[1] as i32, libc::F_GETLK | libc::F_SETLK | libc::F_SETLKW);
+        match self.width {
+            Width::Bits32 if has_short_offsets => (4, Width::Bits32),
+            // i386 does not align 64-bit fields.
+            Width::Bits32 if IS_X86 => (4, Width::Bits64),
+            _ => (8, Width::Bits64),
+        }
     }
 
     fn native_number(&self) -> Option<c_long> {

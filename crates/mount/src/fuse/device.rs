@@ -199,6 +199,12 @@ impl Device {
         poll(&mut wanted, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
     }
 
+    /// Whether the connection has been aborted, or its file system unmounted.
+    pub fn has_ended(&self) -> bool {
+        let mut wanted = [PollFd::new(&self.descriptor, PollFlags::empty())];
+        poll(&mut wanted, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+    }
+
     /// The answer may be in any number of consecutive parts.
     pub fn reply(&self, unique: u64, answer: Result<&[&[u8]]>) {
         let error = answer.err().map_or(0, |errno| -errno.raw_os_error());

@@ -4,14 +4,15 @@
 //! lease runs out. The supervisor then drops the pages of these nodes. So does a process that hands over.
 //!
 //! The supervisor may be of an earlier release, so the layout never changes. It is words of 64 bits: a deadline, a count
-//! of entries, and the entries. Each has a node, or zero if it is free, and roughly the file's size.
+//! of entries, and the entries. Each has a node, or zero if it is free, and roughly the file's size. The last word counts the
+//! processes that the supervisor has paused.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use catena_client::in_parallel;
@@ -29,6 +30,7 @@ const FILE_BYTES: u64 = 256 << 20;
 const DEADLINE: usize = 0;
 const COUNT: usize = 1;
 const FIRST_ENTRY: usize = 2;
+const PAUSED_PROCESSES: usize = FILE_BYTES as usize / size_of::<u64>() - 1;
 /// A range whose drop is held up is tried again in this many parts.
 const PARTS: u64 = 8;
 /// Each drop that is held up keeps a thread until requests are served again.
@@ -47,6 +49,7 @@ pub struct MappedNodes {
     map: MmapRaw,
     /// Used only by the serving process.
     positions: Mutex<Positions>,
+    is_deadline_held: AtomicBool,
 }
 
 #[derive(Default)]
@@ -74,7 +77,12 @@ impl MappedNodes {
         if fstat(&file)?.st_size as u64 != FILE_BYTES {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        Ok(Self { map: MmapRaw::map_raw(&file)?, file, positions: Mutex::default() })
+        Ok(Self {
+            map: MmapRaw::map_raw(&file)?,
+            file,
+            positions: Mutex::default(),
+            is_deadline_held: false.into(),
+        })
     }
 
     fn words(&self) -> &[AtomicU64] {
@@ -85,7 +93,22 @@ impl MappedNodes {
 
     /// Unless this is called again, the supervisor drops the pages at `deadline`.
     pub fn set_deadline(&self, deadline: Moment) {
-        self.words()[DEADLINE].store(deadline.0.as_nanos() as u64, SeqCst);
+        if !self.is_deadline_held.load(SeqCst) {
+            self.words()[DEADLINE].store(deadline.0.as_nanos() as u64, SeqCst);
+        }
+    }
+
+    /// Keeps the deadline where it is during `work`, so that the supervisor acts if that takes long.
+    pub fn holding_deadline<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.is_deadline_held.store(true, SeqCst);
+        let outcome = work();
+        self.is_deadline_held.store(false, SeqCst);
+        outcome
+    }
+
+    /// The supervisor has no metrics, so the serving process reports this count.
+    pub fn paused_by_supervisor(&self) -> &AtomicU64 {
+        &self.words()[PAUSED_PROCESSES]
     }
 
     pub fn deadline(&self) -> Moment {
@@ -96,7 +119,7 @@ impl MappedNodes {
         let (Positions { by_node, free }, words) = (&mut *self.positions.lock(), self.words());
         let next = || free.pop().unwrap_or_else(|| words[COUNT].fetch_add(1, SeqCst) as usize);
         let position = *by_node.entry(node).or_insert_with(next);
-        if let Some([listed, listed_size, ..]) = words.get(FIRST_ENTRY + 2 * position..) {
+        if let Some([listed, listed_size, ..]) = words.get(FIRST_ENTRY + 2 * position..PAUSED_PROCESSES) {
             listed_size.store(size, SeqCst);
             listed.store(node, SeqCst);
         }
@@ -107,30 +130,41 @@ impl MappedNodes {
         let Positions { by_node, free } = &mut *self.positions.lock();
         if nodes.iter().any(|node| by_node.contains_key(node)) && !is_open() {
             for position in nodes.iter().filter_map(|node| by_node.remove(node)) {
-                self.words().get(FIRST_ENTRY + 2 * position).inspect(|listed| listed.store(0, SeqCst));
+                let listed = self.words()[..PAUSED_PROCESSES - 1].get(FIRST_ENTRY + 2 * position);
+                listed.inspect(|listed| listed.store(0, SeqCst));
                 free.push(position);
             }
         }
     }
 
-    /// Drops the pages of the nodes that `may_have_pages`, while no request is being served.
-    pub fn drop_pages(&self, device: &Arc<Device>, may_have_pages: impl Fn(u64) -> bool) {
+    /// Each with roughly its size.
+    pub fn all(&self) -> impl Iterator<Item = (u64, u64)> {
         let count = self.words()[COUNT].load(SeqCst) as usize;
-        let entries = self.words()[FIRST_ENTRY..].chunks(2).take(count);
-        let nodes = entries.map(|entry| (entry[0].load(SeqCst), entry[1].load(SeqCst)));
-        drop_usable_pages(
-            device,
-            nodes.filter(|&(node, _)| node != 0 && may_have_pages(node)),
-            &(0..u64::MAX),
-        );
+        let entries = self.words()[FIRST_ENTRY..PAUSED_PROCESSES].as_chunks().0.iter().take(count);
+        entries.map(|[node, size]| (node.load(SeqCst), size.load(SeqCst))).filter(|&(node, _)| node != 0)
     }
+
+    /// Drops the pages of the nodes that `may_have_pages`, while no request is being served. Returns false if some may be left.
+    pub fn drop_pages(&self, device: &Arc<Device>, may_have_pages: impl Fn(u64) -> bool) -> bool {
+        drop_usable_pages(device, self.all().filter(|&(node, _)| may_have_pages(node)), &(0..u64::MAX))
+    }
+}
+
+/// Whether a drop that has given up may be tried again. Each try leaves threads behind until requests are served.
+pub fn may_retry_drop(device: &Device) -> bool {
+    device.notifications() < MAX_HELD_UP as u64 / 2
 }
 
 /// Drops the pages of `bytes` from `nodes`, each of which comes with roughly its size, without waiting for any request.
 ///
 /// The kernel drops pages in order, and stops at one that is being read or must be written back. Nobody can use that
-/// page until its request is served. The pages after it are reached by splitting the range.
-pub fn drop_usable_pages(device: &Arc<Device>, nodes: impl Iterator<Item = (u64, u64)>, bytes: &Range<u64>) {
+/// page until its request is served. The pages after it are reached by splitting the range. Returns false if that takes
+/// too many threads, so that some pages may be left.
+pub fn drop_usable_pages(
+    device: &Arc<Device>,
+    nodes: impl Iterator<Item = (u64, u64)>,
+    bytes: &Range<u64>,
+) -> bool {
     let page = page_size() as u64;
     let job = |(node, size): (u64, u64)| {
         let pages = bytes.start / page..size.clamp(bytes.start, bytes.end).div_ceil(page);
@@ -142,9 +176,11 @@ pub fn drop_usable_pages(device: &Arc<Device>, nodes: impl Iterator<Item = (u64,
         let shares = Vec::from_iter(jobs.chunks(jobs.len().div_ceil(THREADS)));
         jobs = in_parallel(&shares, |share| run_jobs(device, share, held_up)).concat();
     }
-    if held_up.load(SeqCst) >= 2 * MAX_HELD_UP {
+    let is_complete = held_up.load(SeqCst) <= MAX_HELD_UP;
+    if !is_complete {
         tracing::warn!("some mapped pages cannot be dropped until their requests are served");
     }
+    is_complete
 }
 
 fn awaited_pages() -> BTreeSet<(u64, u64)> {

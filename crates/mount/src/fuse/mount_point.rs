@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use super::ReadAheadSetting;
 use super::SharedMappings;
-use super::block_mount::{self, LoopDevice, hold_until_exit};
+use super::block_mount::{self, LoopDevice, SyncPath, hold_until_exit};
 use super::device::{Device, MAX_DATA_BYTES, raise_page_limit};
+use super::sync_block::StandIn;
 
 const DEVICE: &str = "/dev/fuse";
 const HELPER: &str = "fusermount3";
@@ -72,6 +73,7 @@ pub struct MountPoint {
     descriptor: OwnedFd,
     /// Or why the mount cannot have the type `fuseblk`.
     block_device: Result<LoopDevice>,
+    sync_block: Option<StandIn>,
 }
 
 /// Unmounts when dropped.
@@ -83,7 +85,7 @@ pub struct Mounted {
 
 impl MountPoint {
     /// Finds what would stop a mount before anyone waits for the cluster, and clears away a dead one.
-    pub fn prepare(path: &Path, syncfs: bool) -> Result<Self> {
+    pub fn prepare(path: &Path, syncs: SyncPath) -> Result<Self> {
         let descriptor = open_device()?;
         while path.metadata().is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::NOTCONN)) {
             tracing::info!("unmounting the dead mount on {}", path.display());
@@ -92,12 +94,19 @@ impl MountPoint {
         let path = path.canonicalize().with_context(|| format!("cannot mount on {}", path.display()))?;
         ensure!(!is_catena(&path), "Catena is already mounted on {}; unmount it first", path.display());
         ensure!(path.is_dir(), "cannot mount on {}: it is not a directory", path.display());
-        let block_device = if syncfs { block_mount::prepare() } else { Err(anyhow!("--syncfs is false")) };
-        Ok(Self { path, descriptor, block_device })
+        let (block_device, sync_block) = match block_mount::prepare(syncs) {
+            Ok((device, sync_block)) => (Ok(device), sync_block),
+            Err(error) => (Err(error), None),
+        };
+        Ok(Self { path, descriptor, block_device, sync_block })
     }
 
     /// The kernel may have a lower limit than `max_request_bytes`.
-    pub fn mount(self, read_only: bool, max_request_bytes: usize) -> Result<(Device, Mounted)> {
+    pub fn mount(
+        self,
+        read_only: bool,
+        max_request_bytes: usize,
+    ) -> Result<(Device, Mounted, Option<StandIn>)> {
         let page_limit = raise_page_limit().min(max_request_bytes / rustix::param::page_size());
         let options = format!("default_permissions,max_read={MAX_DATA_BYTES}");
         // A read-only mount has nothing to sync.
@@ -124,10 +133,11 @@ impl MountPoint {
             mappings == SharedMappings::Work
         })?;
         mappings.advice().inspect(|advice| tracing::warn!("{advice}"));
+        let sync_block = self.sync_block.filter(|_| matches!(as_block, Some(Ok(()))));
         if let Some(Err(error)) = as_block {
             tracing::info!("the mount cannot have the type fuseblk: {error:#}");
         }
-        Ok((device, mounted))
+        Ok((device, mounted, sync_block))
     }
 
     fn mount_as_block(&self, options: &str) -> Result<()> {

@@ -53,7 +53,8 @@ impl SharedMappings {
     }
 }
 
-fn probe(map: fn(&MmapOptions, &OwnedFd) -> std::io::Result<Mmap>) -> Result<SharedMappings> {
+/// Mounts a file system whose root is a regular file, and attaches it nowhere. Returns its connection and its root.
+pub(super) fn mount_lone_file() -> Result<(OwnedFd, OwnedFd)> {
     let (connection, context) = (open_device()?, mount::fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?);
     let descriptor = connection.as_raw_fd().to_string();
     for (key, value) in [("fd", &*descriptor), ("rootmode", "100000"), ("user_id", "0"), ("group_id", "0")] {
@@ -62,6 +63,11 @@ fn probe(map: fn(&MmapOptions, &OwnedFd) -> std::io::Result<Mmap>) -> Result<Sha
     mount::fsconfig_set_flag(&context, "allow_other")?;
     mount::fsconfig_create(&context)?;
     let root = mount::fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_NOATIME)?;
+    Ok((connection, root))
+}
+
+fn probe(map: fn(&MmapOptions, &OwnedFd) -> std::io::Result<Mmap>) -> Result<SharedMappings> {
+    let (connection, root) = mount_lone_file()?;
     let device = Device::negotiate(connection, 1, |_| true)?;
     if !device.allows_shared_mappings() {
         return Ok(SharedMappings::Refused);

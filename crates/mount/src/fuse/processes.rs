@@ -51,7 +51,7 @@ pub fn page_faults(thread: u32) -> Option<u64> {
     stat.rsplit_once(')')?.1.split_whitespace().skip(7).take(4).map(|count| count.parse::<u64>().ok()).sum()
 }
 
-fn status_field(thread: u32, name: &str) -> Option<String> {
+pub(super) fn status_field(thread: u32, name: &str) -> Option<String> {
     let status = super::thread_state::read_status(format!("/proc/{thread}").as_ref())?;
     String::from_utf8_lossy(&status).lines().find_map(|line| Some(line.strip_prefix(name)?.trim().into()))
 }
@@ -96,16 +96,21 @@ pub fn mappable_files(thread: u32) -> io::Result<HashSet<u64>> {
 
 /// Each of the thread's descriptors on this mount, with its inode.
 fn descriptors_of(thread: u32) -> io::Result<Vec<(u32, u64)>> {
+    descriptors_on(thread, own_mount::number()?)
+}
+
+/// The same for the mount on `device`.
+pub(super) fn descriptors_on(thread: u32, device: DeviceNumber) -> io::Result<Vec<(u32, u64)>> {
     let mut found = Vec::new();
     for descriptor in numbers_in(&format!("/proc/{thread}/fd"))? {
-        found.extend(inode_at(&format!("/proc/{thread}/fd/{descriptor}"))?.map(|inode| (descriptor, inode)));
+        let inode = inode_at(&format!("/proc/{thread}/fd/{descriptor}"), device)?;
+        found.extend(inode.map(|inode| (descriptor, inode)));
     }
     Ok(found)
 }
 
 /// `None` for a descriptor that has been closed, or is on another file system. Sends no request.
-fn inode_at(link: &str) -> io::Result<Option<u64>> {
-    let ours = own_mount::number()?;
+fn inode_at(link: &str, ours: DeviceNumber) -> io::Result<Option<u64>> {
     match statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()) {
         Ok(file) => {
             Ok((DeviceNumber(file.stx_dev_major, file.stx_dev_minor) == ours).then_some(file.stx_ino))
@@ -141,7 +146,7 @@ fn borrow(thread: u32, descriptors: &[(u32, u64)], borrowed: &mut Vec<OwnedFd>) 
         let number = copy.as_raw_fd();
         borrowed.push(copy);
         // The process may have reused the number.
-        if inode_at(&format!("/proc/thread-self/fd/{number}"))? == Some(inode) {
+        if inode_at(&format!("/proc/thread-self/fd/{number}"), own_mount::number()?)? == Some(inode) {
             handles.extend(handle_of(number)?);
         }
     }

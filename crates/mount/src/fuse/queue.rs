@@ -48,6 +48,12 @@ impl Queue {
         }
     }
 
+    /// How many requests have been received and have not ended.
+    pub fn in_flight(&self) -> u64 {
+        let ended = self.ended.load(SeqCst);
+        self.received.load(SeqCst) - ended
+    }
+
     pub fn has_write(&self, node: u64) -> bool {
         self.writes.lock().contains(&node)
     }

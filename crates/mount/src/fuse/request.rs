@@ -5,6 +5,7 @@ use zerocopy::FromBytes;
 
 use super::abi::InHeader;
 
+#[derive(Clone)]
 pub struct Request<'bytes> {
     pub header: InHeader,
     pub arguments: Arguments<'bytes>,
@@ -35,6 +36,13 @@ impl<'bytes> Arguments<'bytes> {
     pub fn name(&mut self) -> Result<&'bytes [u8]> {
         let length = self.0.iter().position(|&byte| byte == 0).ok_or(Errno::INVAL)?;
         Ok(&self.bytes(length + 1)?[..length])
+    }
+}
+
+impl InHeader {
+    /// It rises from request to request. The kernel sets the highest bit of one that it sends again.
+    pub fn number(self) -> u64 {
+        self.unique & !(1 << 63)
     }
 }
 

@@ -26,6 +26,7 @@ use zerocopy::FromBytes;
 
 use super::ThreadState;
 use super::abi::{AttrOut, InHeader, opcode};
+use super::followed_nodes::Answering;
 use super::own_calls::{open_node, open_node_with, remembered_status, this_thread};
 
 /// The kernel ignores the answer to a `statx` only if yet another write, drop or lookup overtakes it.
@@ -59,6 +60,7 @@ struct State {
     is_wanted: bool,
     /// The mount is read-only, so an `lseek` takes the place of the `fchownat`.
     is_seek: bool,
+    answering: Option<Answering>,
 }
 
 #[derive(PartialEq)]
@@ -82,7 +84,8 @@ impl Settles {
                 return Ok(Settle(call.clone(), self.clone()));
             }
         }
-        let state = Mutex::new(State { stage: Stage::OnItsWay, is_wanted: true, is_seek: false });
+        let state =
+            Mutex::new(State { stage: Stage::OnItsWay, is_wanted: true, is_seek: false, answering: None });
         let call = Arc::new(OwnCall { node, means, thread: OnceLock::new(), state, changed: Condvar::new() });
         let (settles, own) = (self.clone(), call.clone());
         let run = move || {
@@ -116,6 +119,7 @@ impl Settles {
         let is_caller =
             |call: &&Arc<OwnCall>| call.node == request.node && call.thread.get() == Some(&request.pid);
         let call = self.0.lock().iter().find(is_caller)?.clone();
+        call.state.lock().answering = Some(Answering::on_this_thread(request));
         call.advance(Stage::Arrived);
         let mut state = call.state.lock();
         while state.is_wanted && state.stage == Stage::Arrived && may_wait() {
@@ -153,6 +157,11 @@ impl OwnCall {
 }
 
 impl Settle {
+    /// The request, once it has arrived.
+    pub fn answering(&self) -> Option<Answering> {
+        self.0.state.lock().answering
+    }
+
     /// Returns whether the request has arrived within `limit`. It cannot while another call has the inode lock. Fails with
     /// `ESTALE` if the kernel does not have the node.
     pub fn await_request(&self, limit: Duration) -> Result<bool> {

@@ -19,6 +19,7 @@ use super::abi::opcode::*;
 use super::abi::{InHeader, TransferIn};
 use super::{Device, Request, caller};
 
+pub const FILE_NAME: &str = "catena-requests";
 /// One for each thread.
 pub const SLOT_COUNT: usize = 4096;
 /// Enough for the whole of every request that may be repeated. The longest has one name of 255 bytes.
@@ -55,7 +56,7 @@ impl SlotWatch {
 }
 
 pub fn create_file() -> io::Result<OwnedFd> {
-    let file = memfd_create("catena-requests", MemfdFlags::CLOEXEC)?;
+    let file = memfd_create(FILE_NAME, MemfdFlags::CLOEXEC)?;
     ftruncate(&file, (SLOT_COUNT * SLOT_BYTES) as u64)?;
     Ok(file)
 }
@@ -114,6 +115,11 @@ impl Slot {
     /// Call once the whole request has been received.
     pub fn mark_received(&mut self) {
         self.bytes[RECEIVED_MARK] = 1;
+    }
+
+    /// Hides the request from a successor, which would answer it.
+    pub fn clear(&mut self) {
+        self.bytes[..RECEIVED_MARK].fill(0);
     }
 
     /// The start of a request that was not received in full. If a kill cut its copy short, the kernel has failed it.

@@ -192,18 +192,6 @@ impl Baselines {
         table.blocks += blocks.len() - before;
     }
 
-    /// Whether the kernel has asked for any page since the file was opened for writing. If not, nothing has been stored to it.
-    pub fn has_pages(&self, inode: InodeId) -> bool {
-        self.table.lock().files.contains_key(&inode)
-    }
-
-    /// The same for one node's page at `offset`. It can be true for that page's neighbours too.
-    pub fn may_have_page(&self, inode: InodeId, node: u64, offset: u64) -> bool {
-        let has_block =
-            |file: &File| positions(node, offset).take(1).any(|(key, _)| file.blocks.contains_key(&key));
-        self.table.lock().files.get(&inode).is_some_and(has_block)
-    }
-
     /// Call before answering a request that gives the kernel these pages, or writes them back.
     pub fn record(self: &Arc<Self>, inode: InodeId, node: u64, offset: u64, pages: &[u8]) {
         let copy = |page| {

@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::files::{Creation, Listed};
+use super::least_sizes::{LeastSizes, SavedSizes};
 use super::records::{FAILED_WRITE, FILE, Records, Saved};
 use super::refusals::Refusals;
 use super::sizes::{Caller, RememberedSize, Update};
@@ -17,6 +19,7 @@ pub const INFLATED_SIZE: u64 = 1 << 62;
 pub struct KernelFile {
     pub size: RememberedSize,
     pub refusals: Refusals,
+    pub least_sizes: LeastSizes,
     /// The file must not be opened until the kernel has applied the last update. Either that zeroes part of a page, or its
     /// caller may not write the file, and so must not get to hold up other hosts' writes.
     pub must_precede_open: bool,
@@ -26,8 +29,6 @@ pub struct KernelFile {
     pub access: (u32, u32, u16),
     /// This host has removed a name of the file since the kernel's count of its links was last set.
     pub may_miscount_links: bool,
-    /// A process with `RLIMIT_FSIZE` has opened the file to append.
-    pub has_had_limited_appender: bool,
     pub has_pages: bool,
     /// The file's size when a page was last read.
     pub paged_size: u64,
@@ -37,6 +38,8 @@ pub struct KernelFile {
     pub has_waiting_truncate: bool,
     pub lowering: Option<catena_client::Interrupt>,
     pub written_back_at: Option<std::time::Instant>,
+    pub(super) creation: Option<Box<Creation>>,
+    pub(super) listed: Option<Box<Listed>>,
     /// What `saved` holds.
     summary: Option<Summary>,
     saved: Saved,
@@ -46,13 +49,14 @@ pub struct KernelFile {
 #[derive(Clone, PartialEq)]
 struct Summary {
     sizes: [u64; 3],
+    size_limit: u64,
     passed: Option<Range<u64>>,
     updater: Option<u32>,
     access: (u32, u32, u16),
     has_pages: bool,
 }
 
-/// The layout of a [`Summary`] in the recovery table, which release 0.1.0 set.
+/// The layout of a [`Summary`] in the recovery table.
 #[derive(Default, Serialize, Deserialize)]
 struct Record {
     node: u64,
@@ -67,9 +71,11 @@ struct Record {
     updater: Option<u32>,
     access: ((u32, u32, u16), u8),
     has_pages: bool,
-    /// Those of `earlier_sizes` that a raise has passed. Release 0.1.0 ignores it, and its own records end before it.
-    #[serde(deserialize_with = "unless_ended")]
+    /// Those of `earlier_sizes` that a raise has passed.
     passed: Option<Vec<Range<u64>>>,
+    /// Release 0.3.0 ends its records before it.
+    #[serde(deserialize_with = "unless_ended")]
+    least_sizes: Option<SavedSizes>,
 }
 
 fn unless_ended<'de, D: Deserializer<'de>, T: Deserialize<'de>>(rest: D) -> Result<Option<T>, D::Error> {
@@ -86,6 +92,11 @@ impl KernelFile {
         self.may_miscount_links || self.size.must_void(size, self.has_pages)
     }
 
+    /// No earlier size that is larger can be relied on. A lowering behind a barrier leaves the highest possible size as it is.
+    pub fn size_limit(&self) -> u64 {
+        if self.size.is_barred() { self.size.low() } else { self.size.high() }
+    }
+
     /// The files that earlier processes saved, by node.
     pub fn restore_all(records: &Records) -> anyhow::Result<HashMap<u64, Box<Self>>> {
         let (count, inherited) = records.inherit_many(FILE, |record: Record, saved| {
@@ -95,7 +106,11 @@ impl KernelFile {
             let highest = record.raising.into_iter().chain(record.latest).fold(record.highest, u64::max);
             let (size, paged_size) =
                 (RememberedSize::inherited(highest, passed, updater), highest % INFLATED_SIZE);
-            (node, Box::new(Self { size, access, has_pages, paged_size, saved, ..Self::default() }))
+            let least_sizes = LeastSizes::inherited(record.least_sizes, record.latest[1]);
+            (
+                node,
+                Box::new(Self { size, least_sizes, access, has_pages, paged_size, saved, ..Self::default() }),
+            )
         })?;
         let mut files = HashMap::with_capacity(count);
         files.extend(inherited);
@@ -111,8 +126,16 @@ impl KernelFile {
         };
         let sizes @ [low, high, highest] = [size.low(), size.high(), size.highest()];
         let passed = size.passed().map(|sizes| *sizes.start()..sizes.end() + 1);
-        let summary = Some(Summary { sizes, passed: passed.clone(), updater, access, has_pages });
-        if std::mem::replace(&mut self.summary, summary) == self.summary {
+        let size_limit = self.size_limit();
+        let summary = Some(Summary { sizes, size_limit, passed: passed.clone(), updater, access, has_pages });
+        let before = std::mem::replace(&mut self.summary, summary);
+        if before.as_ref().is_none_or(|before| size_limit < before.size_limit) {
+            self.least_sizes.lower(size_limit);
+        }
+        if before.as_ref().is_some_and(|before| high > before.sizes[1]) {
+            self.least_sizes.note_growth();
+        }
+        if !self.least_sizes.take_unsaved() && before == self.summary {
             return;
         }
         let earlier_sizes = match passed.clone() {
@@ -132,6 +155,7 @@ impl KernelFile {
             access,
             has_pages,
             passed: Some(Vec::from_iter(passed)),
+            least_sizes: Some(self.least_sizes.to_save()),
             ..Record::default()
         };
         records.save(&mut self.saved, FILE, &record);
@@ -143,12 +167,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_record_may_end_before_its_passed_sizes() {
-        let decode = |bytes: &[u8]| postcard::from_bytes::<Record>(bytes).map(|it| (it.has_pages, it.passed));
-        let record = Record { has_pages: true, passed: Some(Vec::new()), ..Record::default() };
+    fn a_record_may_end_before_its_least_sizes() {
+        let decode = |bytes: &[u8]| {
+            postcard::from_bytes::<Record>(bytes).map(|it| (it.passed, it.least_sizes.is_some()))
+        };
+        let least_sizes = Some(LeastSizes::default().to_save());
+        let record = Record { passed: Some(Vec::new()), least_sizes, ..Record::default() };
         let mut buffer = [0; 64];
         let bytes = postcard::to_slice(&record, &mut buffer).unwrap();
-        assert_eq!(decode(bytes), Ok((true, Some(Vec::new()))));
-        assert_eq!(decode(&bytes[..bytes.len() - 2]), Ok((true, None)));
+        assert_eq!(decode(bytes), Ok((Some(Vec::new()), true)));
+        assert_eq!(decode(&bytes[..bytes.len() - 4]), Ok((Some(Vec::new()), false)));
     }
 }

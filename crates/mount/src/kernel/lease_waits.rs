@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use crate::fuse::abi::InHeader;
 
-/// Half of the queue of a mount that the last release made.
+/// Leaves most of the kernel's queue to other requests.
 const MAX_WAITING: usize = 128;
 /// A thread sends nothing while it waits for a read outside the queue. But one of its earlier requests can leave the queue
 /// later, and then gets a higher number.

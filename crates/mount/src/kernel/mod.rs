@@ -6,10 +6,12 @@
 pub(crate) mod access;
 pub(crate) mod approvals;
 pub(crate) mod baselines;
+pub(crate) mod discards;
 pub(crate) mod file;
 pub(crate) mod files;
 pub(crate) mod kept_pages;
 pub(crate) mod lease_waits;
+pub(crate) mod least_sizes;
 pub(crate) mod lookup_runs;
 pub(crate) mod nodes;
 pub(crate) mod own_renames;

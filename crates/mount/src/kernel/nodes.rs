@@ -2,10 +2,9 @@
 //!
 //! The kernel keeps a file's pages, size and lock, a FIFO's pipe and a socket's listener with the node. So every name of
 //! such an inode gets the same node, whose ID is the inode's number. Only a rename that
-//! [has lost to another host](super::lookup_runs) is given a [stand-in](Nodes::stand_in). The previous release made
-//! further nodes, or *aliases*, and those that this process inherits last until the kernel forgets them.
+//! [has lost to another host](super::lookup_runs) is given a [stand-in](Nodes::stand_in).
 //!
-//! A directory can have aliases too. The kernel allows a directory one parent, and fails a `rename` with
+//! A directory can have further nodes, or *aliases*. The kernel allows a directory one parent, and fails a `rename` with
 //! `ESTALE` if it finds the node under another. Within one parent the node follows another host's rename, so that
 //! `getcwd` does too, unless the lookup may be a rename's second: see [`Nodes::select_directory_node`]. It follows a
 //! move to another parent where it can: see [`Nodes::follow_move`]. Otherwise it is *detached* from its name.
@@ -54,7 +53,6 @@ pub fn is_stand_in(node: u64) -> bool {
 pub struct Nodes {
     table: Mutex<Table>,
     records: Records,
-    has_inherited_aliases: bool,
 }
 
 #[derive(Default)]
@@ -75,7 +73,7 @@ struct Node {
     node: u64,
     inode: InodeId,
     lookups: u64,
-    /// The latest name. Only the previous release keeps several.
+    /// The latest name, unless the node is detached. It is a list in the recovery table.
     dentries: Vec<Dentry>,
     /// When it was made, unless a lookup has given it another name since.
     made_at: Option<u64>,
@@ -234,8 +232,7 @@ impl Nodes {
                 table.clock.max(known.made_at.max(known.detached_at).max(alias_made_at).unwrap_or(0));
             table.insert(single);
         }
-        let has_inherited_aliases = !table.aliases.is_empty();
-        Ok(Self { table: Mutex::new(table), records: records.clone(), has_inherited_aliases })
+        Ok(Self { table: Mutex::new(table), records: records.clone() })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -272,16 +269,18 @@ impl Nodes {
         self.table.lock().nodes(inode).map(|known| known.node).collect()
     }
 
-    /// The other nodes of a file.
-    pub fn inherited_aliases_of(&self, node: u64) -> Vec<u64> {
-        let all = self.has_inherited_aliases.then(|| self.all(self.inode(node)));
-        all.into_iter().flatten().filter(|&alias| alias != node).collect()
+    /// The nodes of the inodes that have more than one.
+    pub fn with_aliases(&self) -> Vec<u64> {
+        let table = self.table.lock();
+        let all = table.aliases.values().filter_map(|inode| table.known.get(inode));
+        all.filter(|nodes| nodes.len() > 1).flatten().map(|known| known.node).collect()
     }
 
     /// Counts a reply that shows `found`, which is no directory, at `dentry`. Returns the node for it.
     pub fn select_node(&self, found: &Attributes, dentry: &Dentry) -> u64 {
         let table = &mut *self.table.lock();
-        let known = match table.nodes(found.inode).max_by_key(|known| known.dentries.contains(dentry)) {
+        let known = table.nodes(found.inode).next();
+        let known = match known {
             Some(known) => known,
             None => table.add(found, dentry),
         };

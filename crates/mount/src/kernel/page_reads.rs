@@ -12,7 +12,6 @@
 //! There is one exception. A change can wait for a lease, behind a recall that a truncate holds up until its page has been
 //! read. That read *passes* the change, which then drops its pages once more. Until then no `read` shows its bytes.
 
-use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
@@ -48,9 +47,6 @@ pub fn keep_threads_for_drops() {
 pub struct PageReads {
     table: Mutex<Table>,
     ended: Condvar,
-    /// The files for which a read [has its turn](Self::serve_in_turn).
-    turns: Mutex<HashSet<InodeId>>,
-    turn_ended: Condvar,
 }
 
 #[derive(Default)]
@@ -199,37 +195,6 @@ impl PageReads {
             }
             patience = patience.saturating_mul(2);
         }
-    }
-
-    /// As [`Self::serve`], for one read of the file at a time. No drop in a later turn goes around this read.
-    pub fn serve_in_turn<T>(
-        &self,
-        inode: InodeId,
-        node: u64,
-        bytes: Range<u64>,
-        wait: ReadWait,
-        mut read: impl FnMut() -> Result<T>,
-    ) -> Result<T> {
-        let mut has_turn = false;
-        let outcome = self.serve(inode, node, bytes, wait, || {
-            let mut turns = self.turns.lock();
-            while !has_turn && !turns.insert(inode) {
-                if wait.interrupt.is_raised() {
-                    return Err(Errno::INTR);
-                }
-                self.turn_ended.wait_for(&mut turns, INTERRUPT_INTERVAL);
-            }
-            drop(turns);
-            has_turn = true;
-            // The thread for which the last page was read gets to use it.
-            std::thread::sleep(POLL_INTERVAL / 4);
-            read()
-        });
-        if has_turn {
-            self.turns.lock().remove(&inode);
-            self.turn_ended.notify_all();
-        }
-        outcome
     }
 
     /// Returns once the kernel has written back and dropped every page in `bytes` that it had read before this call.

@@ -31,7 +31,10 @@ pub const READ_AHEAD_SETTING: Kind = Kind(26);
 pub const SPLIT_CALL: Kind = Kind(50);
 pub const UNFINISHED_WRITE: Kind = Kind(57);
 pub const READ_ANSWER: Kind = Kind(58);
+pub const READ_SEAM: Kind = Kind(130);
+/// Only release 0.3.0 writes these, and they are of no use to a successor.
 pub const FINISHED_COPY: Kind = Kind(62);
+pub const DISCARD: Kind = Kind(100);
 /// The remaining kinds are written only for a planned handover.
 pub const PAGE_COPIES: Kind = Kind(30);
 pub const WATCH: Kind = Kind(31);
@@ -225,6 +228,11 @@ impl Records {
             Some(record) => record.replace(bytes),
             None => self.table.insert(kind, bytes).map(|inserted| *record = Some(inserted)),
         }
+    }
+
+    /// For a process that cannot take over. Dropping a record no longer removes it.
+    pub fn close(&self) {
+        self.table.close();
     }
 
     /// Fails if a successor would refuse the table.

@@ -26,6 +26,10 @@ enum Kind {
     Shrinkage(u64),
     /// Another host extends the file, and waits for the raise.
     Growth(u64),
+    /// Another host shortens the file, and waits until the mount has lowered the size under the lock.
+    Cut(u64),
+    /// A punch, which shows its caller the whole size that it met.
+    Zeroing,
 }
 
 /// A planted bug.
@@ -43,6 +47,12 @@ enum Bug {
     /// The same for a write that a truncate has overtaken.
     TrustsKernelToCountWrites,
     ReadsRaiseNothing,
+    /// A write or a punch does not raise the size to that which it met.
+    ChangesShowOnlyTheirEnd,
+    /// Another host's truncate lowers the size only if its notice finds it too large.
+    TrustsSizeAtNotice,
+    /// It overlooks a raise that is in progress.
+    LoweringIgnoresRaise,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -57,6 +67,17 @@ struct Call {
     shown: u64,
     /// It takes no other step until this has ended.
     raise: Option<Raise>,
+}
+
+impl Call {
+    /// Whether the call has ended, and is of a kind after which the kernel's size must not be too large.
+    fn has_left_no_excess(&self) -> bool {
+        match self.kind {
+            Kind::Inflation | Kind::Shrinkage(_) => false,
+            Kind::Stat | Kind::Lookup => self.step == 4,
+            _ => self.step == World::RETURNED,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -156,13 +177,16 @@ impl World {
                 return Err("an append is missed");
             }
             (AsynchronousWrite(offset), 5) => {
-                call.shown = offset.unwrap_or(self.true_size) + 1;
-                self.true_size = self.true_size.max(call.shown);
-                let (shown, trusts) = match call.shown == size + 1 {
+                let end = offset.unwrap_or(self.true_size) + 1;
+                self.true_size = self.true_size.max(end);
+                let (shown, trusts) = match end == size + 1 {
                     true => (Shown::Write { request, end: size + 1 }, Bug::TrustsKernelToCountWrites),
                     false => (Shown::Append, Bug::TrustsKernelToCountAppends),
                 };
-                call.raise = (self.mount.may_miss(shown) && bug != Some(trusts)).then(Raise::default);
+                let misses_rest = self.mount.may_miss(shown.rest_of_file(self.true_size))
+                    && bug != Some(Bug::ChangesShowOnlyTheirEnd);
+                let must_raise = misses_rest || self.mount.may_miss(shown) && bug != Some(trusts);
+                (call.shown, call.raise) = (self.true_size, must_raise.then(Raise::default));
             }
             (AsynchronousWrite(_), 6) => self.mount.end_write(request, size + 1, true),
             (AsynchronousWrite(_), 7) if has_lock => {
@@ -195,13 +219,14 @@ impl World {
                 }
             }
             (Chmod, 7) if size != self.kernel_size => return Err("a chmod changes the size"),
-            (Truncate(_) | Chmod, 7) => {
+            (Truncate(_) | Chmod | Cut(_), 7) => {
                 self.set_kernel_size(size);
                 self.lock = None;
             }
-            (Truncate(_) | Chmod, 8) => {
+            (Truncate(_) | Chmod | Cut(_), 8) => {
                 self.mount.release(request);
                 self.mount.finish(request);
+                call.step = Self::RETURNED;
             }
             (Shrinkage(to), 1) => self.truncate(to),
             (Shrinkage(_), 2) if !self.mount.try_to_bar(1) => return Ok(()),
@@ -220,6 +245,43 @@ impl World {
             (Shrinkage(_), 5) => {
                 self.mount.finish(1);
                 self.mount.release(1);
+            }
+            (Cut(to), 1) => self.truncate(to.min(self.true_size)),
+            (Cut(_), 2) if bug == Some(Bug::TrustsSizeAtNotice) && self.mount.high() <= self.true_size => {
+                call.step = Self::RETURNED
+            }
+            (Cut(_), 2) => {}
+            (Cut(_), 3) | (Zeroing, 1) if self.lock.is_some() => return Ok(()),
+            (Cut(_), 3) | (Zeroing, 1) => {
+                (self.lock, self.requests, call.request) = (Some(index), self.requests + 2, self.requests)
+            }
+            (Cut(_), 4) | (Zeroing, 2) if self.mount.is_barred() => return Ok(()),
+            (Cut(_), 4) => {
+                self.mount.hold(Holder::Other { request });
+                self.mount.measure(self.kernel_size);
+                self.mount.begin_resize();
+                let ignores_raise = bug == Some(Bug::LoweringIgnoresRaise);
+                call.size = if ignores_raise { self.mount.high() } else { self.mount.high_once_raised() };
+            }
+            (Cut(_), 5) if size <= self.true_size => {
+                self.mount.release(request);
+                (self.lock, call.step) = (None, Self::RETURNED);
+            }
+            (Cut(_), 5) => call.size = self.true_size,
+            (Cut(_), 6) => match self.mount.answer(request, Caller::Mount, Some(size)) {
+                Some(answered) => call.size = answered,
+                None => return Ok(()),
+            },
+            (Zeroing, 2) => self.mount.hold(Holder::Other { request }),
+            (Zeroing, 3) => {
+                call.shown = self.true_size;
+                let must_raise =
+                    self.mount.may_miss(Shown::Size(call.shown)) && bug != Some(Bug::ChangesShowOnlyTheirEnd);
+                call.raise = must_raise.then(Raise::default);
+            }
+            (Zeroing, 4) => {
+                self.mount.release(request);
+                (self.lock, call.step) = (None, Self::RETURNED);
             }
             (Stat | Lookup, 1) => {}
             (Stat, 2) => call.size = self.true_size,
@@ -269,6 +331,8 @@ impl World {
             })
         } else if self.lock.is_none() && !self.mount.may_be(self.kernel_size) {
             Err("the kernel has an unexpected size")
+        } else if self.kernel_size > self.true_size && self.calls.iter().all(Call::has_left_no_excess) {
+            Err("the kernel keeps a size that another host has cut")
         } else {
             Ok(())
         }
@@ -311,6 +375,8 @@ fn no_order_of_calls_beside_another_hosts_growth_misleads_the_mount() {
         Inflation,
         Growth(3),
         Shrinkage(1),
+        Cut(3),
+        Zeroing,
     ];
     let pairs = (0..kinds.len())
         .flat_map(|first| (first..kinds.len()).map(move |second| vec![kinds[first], kinds[second]]));
@@ -341,6 +407,18 @@ fn the_model_finds_each_planted_bug() {
             "a write lies past the end",
         ),
         (Bug::ReadsRaiseNothing, &[Read, Growth(6)], "bytes that were read lie past the end"),
+        (Bug::ChangesShowOnlyTheirEnd, &[AsynchronousWrite(Some(2)), Growth(6)], "a write lies past the end"),
+        (Bug::ChangesShowOnlyTheirEnd, &[Zeroing, Growth(6)], "a write lies past the end"),
+        (
+            Bug::TrustsSizeAtNotice,
+            &[AsynchronousWrite(Some(6)), Cut(4)],
+            "the kernel keeps a size that another host has cut",
+        ),
+        (
+            Bug::LoweringIgnoresRaise,
+            &[Growth(6), Cut(4)],
+            "the kernel keeps a size that another host has cut",
+        ),
     ] {
         assert_eq!(explore(calls, Some(bug)), Err(fault), "{bug:?}");
     }

@@ -24,6 +24,8 @@ const MAX_PASSED: usize = 256;
 pub struct RememberedSize {
     /// The size is at least this now, and stays so until the next update is answered.
     applied: u64,
+    /// The kernel itself has shown at least this size, or has never been given a smaller one.
+    verified: u64,
     /// The next call that takes the inode lock finds a size from `low` to `high`.
     low: u64,
     high: u64,
@@ -119,6 +121,19 @@ impl Shown {
             shown => shown,
         }
     }
+
+    /// What else a write shows, if the file had `size` bytes after it. It may have been ordered after another host's growth, of
+    /// which the kernel has yet to hear, and a later read can prove that order.
+    pub fn rest_of_file(self, size: u64) -> Self {
+        Self::Size(if matches!(self, Self::Write { end, .. } if end < size) { size } else { 0 })
+    }
+}
+
+/// A size that the mount believes the kernel to have, and the [epoch](RememberedSize::epoch) of that belief.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Belief {
+    pub size: u64,
+    epoch: u64,
 }
 
 /// A wish that the kernel have at least `size`.
@@ -155,7 +170,7 @@ pub enum Step {
 
 impl RememberedSize {
     pub fn exactly(size: u64) -> Self {
-        Self { applied: size, low: size, high: size, highest: size, ..Self::default() }
+        Self { applied: size, verified: size, low: size, high: size, highest: size, ..Self::default() }
     }
 
     /// What a successor knows. The kernel may or may not have got its predecessor's last messages.
@@ -178,6 +193,11 @@ impl RememberedSize {
 
     pub fn high(&self) -> u64 {
         self.high
+    }
+
+    /// What [`Self::high`] will be once the raise that is in progress, if any, has ended.
+    pub fn high_once_raised(&self) -> u64 {
+        self.high.max(self.raise.map_or(0, |raise| raise.size))
     }
 
     pub fn highest(&self) -> u64 {
@@ -269,6 +289,24 @@ impl RememberedSize {
             || self.passed.iter().any(|passed| request <= passed.last_request && passed.sizes.contains(&size))
     }
 
+    /// The belief on which a raise to `size` would be skipped, unless the kernel has confirmed it.
+    pub fn unverified(&self, size: u64) -> Option<Belief> {
+        (self.verified < size && size <= self.applied)
+            .then_some(Belief { size: self.applied, epoch: self.epoch })
+    }
+
+    /// The kernel has shown `found` since that belief was taken. Returns false if the belief was wrong, and gives it up.
+    pub fn verify(&mut self, belief: Belief, found: u64) -> bool {
+        if belief.epoch != self.epoch {
+            return true;
+        }
+        if found < belief.size {
+            (self.applied, self.low) = (self.applied.min(found), self.low.min(found));
+        }
+        self.verified = found.min(belief.size);
+        found >= belief.size
+    }
+
     /// Decides how to get a wanted size, and records what it has decided.
     pub fn pursue(&mut self, wanted: Wanted) -> Step {
         let size = wanted.size;
@@ -321,6 +359,21 @@ impl RememberedSize {
         self.high = self.high.max(size);
         if is_applied {
             (self.applied, self.low) = (self.applied.max(size), self.low.max(size));
+        }
+    }
+
+    /// The supervisor is inflating the size, or has done so. It first sees to it that no earlier answer can undo that.
+    pub fn note_inflation(&mut self, is_applied: bool) {
+        let passed = Passed { sizes: self.low..=self.high.min(INFLATED_SIZE - 1), last_request: u64::MAX };
+        if !passed.sizes.is_empty() && !self.passed.contains(&passed) {
+            self.pass(passed);
+        }
+        (self.high, self.highest) = (self.high.max(INFLATED_SIZE), self.highest.max(INFLATED_SIZE));
+        if is_applied {
+            (self.applied, self.low) = (self.applied.max(INFLATED_SIZE), self.low.max(INFLATED_SIZE));
+            if let Update::Resizing { promised } = &mut self.update {
+                *promised = Some(INFLATED_SIZE).max(*promised);
+            }
         }
     }
 
@@ -402,8 +455,7 @@ impl RememberedSize {
 
     /// Returns whether an `lseek` may be answered, in a file of `size` bytes. No inflation then overtakes its caller.
     pub fn end_seek(&mut self, request: u64, thread: u32, size: u64) -> bool {
-        let is_inflated =
-            self.high.max(self.raise.map_or(0, |raise| raise.size)) >= INFLATED_SIZE.max(size + 1);
+        let is_inflated = self.high_once_raised() >= INFLATED_SIZE.max(size + 1);
         self.seeker = (!is_inflated).then_some(Seeker { request, thread, is_answered: false });
         !is_inflated
     }
@@ -422,7 +474,7 @@ impl RememberedSize {
     pub fn forget_writes(&mut self) {
         self.note_no_writes();
         self.passed = Vec::new();
-        self.highest = self.high.max(self.raise.map_or(0, |raise| raise.size));
+        self.highest = self.high_once_raised();
     }
 
     /// The holder calls this before it fetches the size for an update. Returns whether another host has been promised a size
@@ -448,6 +500,7 @@ impl RememberedSize {
             (self.applied, self.low, self.high) =
                 (self.applied.min(size), size, if self.is_barred() { self.high.max(size) } else { size });
             (self.highest, self.epoch) = (self.highest.max(size), self.epoch + 1);
+            self.verified = self.verified.min(size);
         }
         Some(self.low)
     }
@@ -484,6 +537,22 @@ mod tests {
             size.end_raise(true, true);
             assert_eq!(size.passed(), passed);
         }
+    }
+
+    #[test]
+    fn a_size_that_the_kernel_has_lost_is_raised_again() {
+        let wanted = Wanted { size: 20, epoch: 0, is_urgent: true, prefers_lock: false, measured: Some(10) };
+        let mut size = RememberedSize::exactly(10);
+        assert_eq!((size.unverified(10), size.unverified(20)), (None, None));
+        assert_eq!(size.pursue(wanted), Step::Raise);
+        size.end_raise(true, false);
+        let belief = size.unverified(20).unwrap();
+        assert!(!size.verify(belief, 10));
+        size.check_invariants();
+        assert_eq!(size.pursue(wanted), Step::Raise);
+        size.end_raise(true, false);
+        assert!(size.verify(belief, 20));
+        assert_eq!((size.unverified(20), size.pursue(wanted)), (None, Step::Done));
     }
 
     #[test]

@@ -13,6 +13,7 @@ use super::files::Files;
 use super::nodes::Nodes;
 use super::records::{self, Records};
 use crate::fuse::Device;
+use crate::fuse::followed_nodes::FollowedNodes;
 
 const FILE: InodeId = InodeId(7);
 
@@ -38,7 +39,7 @@ impl Process {
     fn with_table(memory: OwnedFd, table: RecoveryTable) -> Self {
         let records = Records::open(&table).unwrap();
         let device = Arc::new(Device::null().unwrap());
-        let files = Files::restore(device, &records).unwrap();
+        let files = Files::restore(device, &records, FollowedNodes::create().unwrap()).unwrap();
         let baselines = Arc::new(Baselines::restore(1 << 20, &records, |_| ()).unwrap());
         Self { memory, table, nodes: files.nodes(), files, baselines }
     }
@@ -187,7 +188,14 @@ fn a_process_that_cannot_read_a_record_leaves_all_of_them_for_the_next() {
     let _of_a_later_release = first.table.insert(records::NODE, &[1]).unwrap();
     first.table.close();
     let table = RecoveryTable::open(first.memory.try_clone().unwrap()).unwrap();
-    assert!(Files::restore(Arc::new(Device::null().unwrap()), &Records::open(&table).unwrap()).is_err());
+    assert!(
+        Files::restore(
+            Arc::new(Device::null().unwrap()),
+            &Records::open(&table).unwrap(),
+            FollowedNodes::create().unwrap()
+        )
+        .is_err()
+    );
     assert_eq!([records::NODE, records::FILE].map(|kind| first.saved(kind).len()), [2, 1]);
 }
 
@@ -211,7 +219,9 @@ fn records_keep_their_layout() {
         ]
     );
     let (released, passed) = ([0, 7, 0, 0, 20, 20, 1, 10, 20, 10, 20, 0, 0, 0, 0, 0, 164, 3, 0, 0], [1, 0]);
-    assert_eq!(process.saved(records::FILE), [[&released[..], &passed].concat()]);
+    // Release 0.3.0 ignores these bytes.
+    let least_sizes = [1, 0, 0, 0];
+    assert_eq!(process.saved(records::FILE), [[&released[..], &passed, &least_sizes].concat()]);
 }
 
 #[test]

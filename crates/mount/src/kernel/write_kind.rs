@@ -4,9 +4,8 @@
 //! it mark `RWF_NOAPPEND`. A write that may be an append is refused if the file has another size, unless the caller's own
 //! request is found in `/proc` and shows which kind it is. So a failure here can cost a retry, but never data.
 //!
-//! A write whose request is not found goes by its descriptor if it must be a synchronous one, as that of `sendfile` is. With
-//! `O_APPEND`, so does the write of an io_uring worker that waits, if no entry of its process has `RWF_NOAPPEND`: programs reuse
-//! entries and vectors as soon as they have submitted them.
+//! A write whose request is not found goes by its descriptor if it must be a synchronous one, as that of `sendfile` is. That
+//! does not hold for an io_uring entry that has been reused: even with `O_APPEND`, it may have had `RWF_NOAPPEND`.
 
 use std::io::IoSlice;
 use std::sync::LazyLock;
@@ -111,18 +110,10 @@ impl Received<'_> {
             return found;
         }
         let (thread, queue) = (self.header.pid, self.queue(&memory, call, caller_waits));
-        let is_worker = caller::is_io_uring_worker(thread);
-        let is_unseen_append = || {
-            is_worker
-                && self.has_o_append()
-                && queue.iter().all(|write| self.is_append(write))
-                && (caller_waits || caller::may_await_answer(thread))
-        };
-        (!is_worker)
+        (!caller::is_io_uring_worker(thread))
             .then(|| self.classify_unseen_call(&memory, call))
             .flatten()
             .or_else(|| self.classify_queued_write(&memory, &queue))
-            .or_else(|| is_unseen_append().then_some(WriteKind::Append))
     }
 
     /// The asynchronous writes among which this request may be.

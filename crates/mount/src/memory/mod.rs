@@ -57,6 +57,7 @@ pub struct Memory {
     joined_writes: Arc<Budget>,
     /// For bytes that wait for a caller's later parts.
     kept: Arc<Budget>,
+    beyond_budget: Arc<Budget>,
     reserves: Mutex<HashMap<VolumeId, Arc<Budget>>>,
 }
 
@@ -108,6 +109,7 @@ impl Memory {
             writes: Budget::timed(bytes / 2),
             joined_writes: Budget::timed(bytes / 2),
             kept: Budget::new(bytes / 2),
+            beyond_budget: Budget::new(1),
             reserves: Mutex::default(),
         }
     }
@@ -145,6 +147,11 @@ impl Memory {
     /// Memory in which a call's bytes wait for its later parts. That can take any time, so no call waits for this memory.
     pub fn try_take_for_later_parts(&self, bytes: usize) -> Option<Credit> {
         self.kept.try_take(bytes.next_power_of_two())
+    }
+
+    /// Lets one long append at a time be [collected](Staging) in memory, if neither the budget nor a temporary file has room.
+    pub fn take_turn_beyond_budget(&self, call: &Call) -> Result<Credit> {
+        self.beyond_budget.take_with(1, |_| check_interrupt(call))
     }
 
     /// Keeps the first `length` bytes of `buffer`. Waits only if no temporary file can be written.

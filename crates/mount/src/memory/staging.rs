@@ -29,9 +29,13 @@ impl AsRef<[u8]> for Filled {
 
 impl Staging {
     pub fn new(memory: &Memory, max_bytes: usize) -> Result<Self> {
-        let Some(_credit) = memory.try_take_for_later_parts(max_bytes) else {
-            return temporary_file().map(Self::InFile);
-        };
+        match memory.try_take_for_later_parts(max_bytes) {
+            Some(credit) => Self::in_memory(credit, max_bytes),
+            None => temporary_file().map(Self::InFile),
+        }
+    }
+
+    pub fn in_memory(_credit: Credit, max_bytes: usize) -> Result<Self> {
         let map = MmapMut::map_anon(max_bytes)?;
         let _ = map.advise(Advice::HugePage);
         Ok(Self::InMemory(Filled { map, length: 0, _credit }))

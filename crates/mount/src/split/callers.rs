@@ -56,6 +56,8 @@ pub struct WaitingCall {
     /// Its offsets in the file, as the kernel has them.
     pub bytes: Range<u64>,
     pub is_append: bool,
+    /// Its one buffer's address is in a register. A vector is in memory, where the program may alter it during the call.
+    pub has_fixed_buffer: bool,
     segments: Arc<Segments>,
 }
 
@@ -79,7 +81,7 @@ impl WaitingCall {
 
 impl SplitCalls {
     pub fn look(&self, inspections: &Inspections, part: Part, hints: &Hints) -> Seen {
-        let (thread, limits) = (part.header.pid, self.limits);
+        let limits = self.limits;
         if !hints.caller_waits && !limits.is_full(part.transfer.size) && self.is_busy(&part) {
             return Seen::NotFound(Submission::Busy);
         }
@@ -89,6 +91,28 @@ impl SplitCalls {
         {
             return seen;
         }
+        if !part.is_write()
+            && !is_synchronous(&part)
+            && !limits.is_long(part.transfer.size)
+            && let Some(Some(seen)) = self.glance(&part, |call| limits.judge_short_read(call, &part))
+        {
+            return seen;
+        }
+        self.inspect_patiently(inspections, part, hints)
+    }
+
+    /// False only if the read's caller is seen to be in a synchronous call that has made this request.
+    pub fn may_be_asynchronous(&self, inspections: &Inspections, read: Part) -> bool {
+        let has_rings = move || Some(CallerMemory::new(read.header.pid).may_have_asynchronous_writes());
+        match self.inspect_patiently(inspections, read, &Hints::default()) {
+            Seen::Whole | Seen::Waiting(_) => false,
+            Seen::NotFound(Submission::Hidden) => inspections.run(read.header, has_rings) != Some(false),
+            Seen::NotFound(_) => true,
+        }
+    }
+
+    fn inspect_patiently(&self, inspections: &Inspections, part: Part, hints: &Hints) -> Seen {
+        let (thread, limits) = (part.header.pid, self.limits);
         let found = keep_trying(|| {
             let (hints, caller_waits) = (hints.clone(), hints.caller_waits);
             match inspections.run(part.header, move || inspect(&part, &hints, limits)) {
@@ -167,14 +191,16 @@ fn keep_trying<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
 
 /// For an io_uring worker of an older kernel, which sends each part only after the answer to the one before. Its entry is too
 /// uncertain to write ahead from, but it is reason enough to refuse a record that other hosts' appends could break.
-fn shows_split_append(part: &Part, sample: &[u8], memory: &CallerMemory) -> bool {
+/// Without its entry, so is a record that fills its request.
+fn may_be_split_append(part: &Part, sample: &[u8], memory: &CallerMemory, limits: PartLimits) -> bool {
     let size = u64::from(part.transfer.size);
     let fits = |write: &CallerWrite| memory.is_to(write, part.header.node) && memory.holds(write, 0, sample);
     let is_split = |write| {
         Some(memory.length(&write).filter(|&length| length >= size)? > size && is_append(part, &write))
     };
     let fitting = memory.in_rings().unwrap_or_default().into_iter().filter(fits);
-    fitting.filter_map(is_split).reduce(|all, it| all && it) == Some(true)
+    let shown = fitting.filter_map(is_split).reduce(|all, it| all && it);
+    shown.unwrap_or(part.has_o_append() && limits.is_full(part.transfer.size))
 }
 
 fn is_append(part: &Part, call: &CallerWrite) -> bool {
@@ -193,8 +219,13 @@ fn may_be_waiting(thread: u32) -> bool {
 /// Such a request's caller cannot be in `execve`, so its system call can be read without an inspection's thread. Older
 /// kernels make a request asynchronous only with `O_DIRECT`.
 pub fn is_synchronous(part: &Part) -> bool {
+    !may_be_asynchronous(part.transfer.flags)
+}
+
+/// For the requests of a descriptor with these flags.
+pub fn may_be_asynchronous(flags: i32) -> bool {
     static NEEDS_O_DIRECT: LazyLock<bool> = LazyLock::new(|| !is_linux_at_least((6, 13)));
-    *NEEDS_O_DIRECT && part.transfer.flags & libc::O_DIRECT == 0
+    !*NEEDS_O_DIRECT || flags & libc::O_DIRECT != 0
 }
 
 impl PartLimits {
@@ -218,6 +249,22 @@ impl PartLimits {
             let needs_entry = hints.may_be_append && self.is_full(part.transfer.size);
             (!needs_entry).then_some(Seen::NotFound(Submission::Hidden))
         }
+    }
+
+    /// Spares most short reads an inspection, although each may be a part of an asynchronous vector of tiny segments.
+    fn judge_short_read(self, call: SystemCall, part: &Part) -> Option<Seen> {
+        let (thread, Range { start, end }) = (part.header.pid, part.bytes());
+        let has_submitted = match call {
+            SystemCall::Read { offset: Some(offset), buffer: Source::Buffer { length, .. }, .. }
+                if (offset, length) == (start, end - start) =>
+            {
+                return Some(Seen::Whole);
+            }
+            _ if self.may_split(call, part) => false,
+            SystemCall::IoSubmit(_) | SystemCall::OnRing => Activity::of(thread, true) == Activity::Asleep,
+            _ => !caller::is_io_uring_worker(thread) || Activity::of(thread, true) == Activity::Asleep,
+        };
+        has_submitted.then_some(Seen::NotFound(Submission::Finished))
     }
 
     fn may_split(self, call: SystemCall, part: &Part) -> bool {
@@ -288,13 +335,14 @@ fn inspect(part: &Part, hints: &Hints, limits: PartLimits) -> Option<(SystemCall
             id: identify(thread, call)?,
             bytes,
             is_append,
+            has_fixed_buffer: matches!(call, SystemCall::Read { buffer: Source::Buffer { .. }, .. }),
             segments: Arc::new(segments),
         }),
         _ if is_worker
             && hints.may_be_append
             && !is_direct
             && transfers()
-            && shows_split_append(part, &hints.sample, &memory) =>
+            && may_be_split_append(part, &hints.sample, &memory, limits) =>
         {
             Seen::NotFound(Submission::AppendsPartByPart)
         }

@@ -28,7 +28,7 @@ impl Glances {
         Arc::new(Self { device, callers: Mutex::default(), is_watched: OnceLock::new() })
     }
 
-    /// `look` may read only the caller's `syscall` and `io`. `None` if the watcher cannot be started.
+    /// `look` may read only the caller's `syscall`, `io`, `stat`, `wchan` and `stack`. `None` if the watcher cannot be started.
     pub fn run<T>(self: &Arc<Self>, read: InHeader, look: impl FnOnce() -> T) -> Option<T> {
         let start = || {
             let glances = Arc::downgrade(self);

@@ -8,6 +8,7 @@
 //!   a read's are kept for it. [`progress`] remembers how far such a call has been served.
 //! - An asynchronous call sends all its parts at once. The first gathers the others from the [`queue`].
 //! - If neither works, [`unfinished`] remembers a write for the parts that may follow. [`plan`] decides what becomes of each.
+//!   A read leaves a [seam](seams) for them.
 //!
 //! Invariants:
 //! - No part of a write is answered before its bytes have been written.
@@ -16,14 +17,15 @@
 
 pub mod answers;
 pub mod callers;
-pub mod finished_copies;
 mod glances;
 mod long_writes;
 pub mod plan;
 pub mod progress;
 pub mod queue;
+pub mod seams;
 pub mod steps;
 pub mod submission;
+pub mod surveys;
 pub mod unfinished;
 
 use std::collections::HashSet;
@@ -35,12 +37,12 @@ use catena_types::PageSize;
 use parking_lot::Mutex;
 
 use self::answers::Answers;
-use self::finished_copies::FinishedCopies;
 use self::glances::Glances;
 use self::long_writes::LongWrites;
 use self::progress::ProgressTable;
 use self::queue::Queue;
-use self::steps::{Cut, MAX_STEP, StepReader};
+use self::seams::Seams;
+use self::steps::MAX_STEP;
 use self::unfinished::UnfinishedWrites;
 use crate::fuse::abi::{InHeader, READ_LOCKOWNER, TransferIn, WRITE_CACHE, opcode};
 use crate::fuse::{Device, Kills, MAX_DATA_BYTES, MAX_PARTIAL_PAGES, Request};
@@ -57,7 +59,7 @@ pub struct SplitCalls {
     pub queue: Queue,
     pub unfinished: UnfinishedWrites,
     pub answers: Answers,
-    pub finished_copies: FinishedCopies,
+    pub seams: Seams,
     pub kills: Kills,
     /// The threads that were last seen to compute while their request was in flight.
     busy_threads: Mutex<HashSet<u32>>,
@@ -74,7 +76,7 @@ impl SplitCalls {
             queue: Queue::new(limits),
             unfinished: UnfinishedWrites::restore(records)?,
             answers: Answers::restore(records, |request| device.reclaim(request))?,
-            finished_copies: FinishedCopies::restore(records)?,
+            seams: Seams::restore(records)?,
             kills: Kills::default(),
             busy_threads: Mutex::default(),
             glances: Glances::new(device.clone()),
@@ -83,7 +85,7 @@ impl SplitCalls {
 
     /// A write that gathers its parts needs requests to be received.
     pub fn delays_handover(&self) -> bool {
-        self.queue.has_ungathered_write()
+        self.queue.ungathered_writes() > 0
     }
 
     /// Call for each part that a predecessor has left unanswered, before any request is served.
@@ -113,13 +115,14 @@ impl SplitCalls {
     pub fn forget(&self, request: InHeader) {
         self.progress.forget_if_finished(request);
         self.answers.forget(request.unique);
+        self.seams.forget(request);
     }
 
     /// Forgets the calls through a handle that has been released.
     pub fn release(&self, handle: u64) {
         self.progress.release(handle);
         self.queue.release(handle);
-        self.finished_copies.release(handle);
+        self.seams.release(handle);
         self.unfinished.forget(handle);
     }
 }
@@ -182,27 +185,27 @@ impl PartLimits {
         self.may_go_on(bytes.end.saturating_sub(bytes.start).try_into().unwrap_or(u32::MAX))
     }
 
-    /// For the requests of an asynchronous read. The kernel ends such a read at its remembered size, but rounds the length up to
-    /// whole requests.
-    pub fn reader(self, bytes: Range<u64>, remembered_size: Option<u64>) -> StepReader {
-        let (Range { start, end }, unit) = (bytes, self.rounding_unit());
-        let explains = |&size: &u64| {
-            size < end && size.saturating_sub(start).checked_next_multiple_of(unit) == Some(end - start)
-        };
-        let mut reader = StepReader::new(start..end);
-        reader.cut = remembered_size.filter(explains).map(|size| Cut { end, size });
-        reader
-    }
-
-    /// Whether the kernel may have ended the read just after this part, which then cannot tell that without the next ones.
-    pub fn may_be_cut_after(self, part: Range<u64>, remembered_size: u64) -> bool {
-        self.rounding_unit() > MAX_STEP
-            && part.start < remembered_size
-            && remembered_size < part.end.saturating_add(MAX_STEP)
-    }
-
+    /// The kernel ends an asynchronous read at its remembered size, but rounds the length up by this unit.
     fn rounding_unit(self) -> u64 {
         (self.max_pages * self.page.bytes()) as u64
+    }
+
+    /// A cut read can also end with an earlier part, if the next one met the end of the file before that grew.
+    pub fn shortest_cut(self) -> u64 {
+        self.rounding_unit().min(MAX_STEP)
+    }
+
+    /// `fuse_round_up` sets the bits of a mask, although its unit may be no power of two.
+    pub fn has_length_of_a_cut(self, size: u32) -> bool {
+        let mask = self.rounding_unit() - 1;
+        u64::from(size).wrapping_sub(1) & mask == mask
+    }
+
+    /// Whether a cut read can end with a part that has these bytes.
+    pub fn may_end_a_cut(self, bytes: Range<u64>) -> bool {
+        let has_equal_parts = !self.may_go_on(MAX_DATA_BYTES as u32 - 1);
+        let factor = if has_equal_parts { 1 << self.rounding_unit().trailing_zeros() } else { 1 };
+        bytes.end >= self.shortest_cut() && (bytes.end - bytes.start).is_multiple_of(MAX_STEP.min(factor))
     }
 
     /// Whether a call with a single buffer can.
@@ -210,16 +213,33 @@ impl PartLimits {
         size as usize >= (self.max_pages.saturating_sub(1) * self.page.bytes()).min(MAX_DATA_BYTES)
     }
 
-    /// Whether the next parts are awaited, if this one is asynchronous. That would cost a short read more than the read does.
+    /// Whether a call can go on after a request of this size, although its segments average a page.
+    pub fn is_long(self, size: u32) -> bool {
+        self.may_go_on(size) && self.is_full(size.saturating_mul(2))
+    }
+
+    /// Whether the next parts are awaited, if this one is asynchronous.
     pub fn gathers(self, part: &Part) -> bool {
         self.may_go_on(part.transfer.size)
-            && (part.is_write() || self.is_full(part.transfer.size.saturating_mul(2)))
+            && (part.is_write() || self.is_long(part.transfer.size) || !callers::is_synchronous(part))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cut_read_has_the_length_that_the_kernels_mask_gives() {
+        const MIB: u64 = 1 << 20;
+        let page = PageSize::of_this_machine();
+        let raised = PartLimits { max_pages: 24 * MIB as usize / page.bytes(), page };
+        let cuts = (1..=64).filter(|length| raised.has_length_of_a_cut(length << 20));
+        assert_eq!(Vec::from_iter(cuts), [24, 32, 56, 64]);
+        let low = PartLimits { max_pages: MIB as usize / page.bytes(), page };
+        assert_eq!([4096, 1 << 20].map(|size| low.has_length_of_a_cut(size)), [false, true]);
+        assert_eq!([0..512, MIB..MIB + 512].map(|bytes| low.may_end_a_cut(bytes)), [false, true]);
+    }
 
     #[test]
     fn with_enough_pages_only_the_longest_request_can_be_a_part() {

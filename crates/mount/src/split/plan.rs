@@ -31,6 +31,8 @@ pub struct Facts {
     pub earlier: Option<Fate>,
     /// Its flags or its offset are those of an append.
     pub may_be_append: bool,
+    /// Its first bytes have been written with the parts before it, as those of a plain write.
+    pub is_begun: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +56,8 @@ pub fn plan(facts: Facts, place: impl Fn() -> Place, kind: impl Fn() -> WriteKin
         facts.earlier == Some(Fate::Stored) && matches!(place(), Place::PastSize | Place::Elsewhere);
     let submission = match facts.caller {
         Caller::Killed => return Plan::Fail(Errno::INTR),
+        Caller::NotFound(Submission::Pinning) => return Plan::Fail(Errno::IO),
+        _ if facts.is_begun => return Plan::Overwrite,
         Caller::InSplitCall { is_append: true } if continues => return Plan::Extend(Errno::IO),
         Caller::InWholeCall | Caller::InSplitCall { .. } => return Plan::Serve,
         Caller::NotFound(submission) => submission,
@@ -117,8 +121,18 @@ mod tests {
             (NotFound(Busy), None, AtPassedSize, Unknown, Join),
             (NotFound(Busy), None, Elsewhere, Unknown, Overwrite),
         ] {
-            let facts = Facts { caller, earlier, may_be_append: matches!(place, AtSize | AtPassedSize) };
+            let facts = Facts {
+                caller,
+                earlier,
+                may_be_append: matches!(place, AtSize | AtPassedSize),
+                is_begun: false,
+            };
             assert_eq!(plan(facts, || place, || kind), expected, "{case:?}");
+            let begun = plan(Facts { is_begun: true, ..facts }, || place, || kind);
+            assert_eq!(
+                begun,
+                if matches!(caller, Killed | NotFound(Pinning)) { expected } else { Overwrite }
+            );
         }
     }
 }

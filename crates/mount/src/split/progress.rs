@@ -37,7 +37,7 @@ pub struct Progress {
     /// The file may have ended at `written`.
     #[serde(deserialize_with = "or_default")]
     pub is_at_end_of_file: bool,
-    /// [`WaitingCall::digest_of_buffers`], when the call was first seen.
+    /// [`WaitingCall::digest_of_buffers`], when the call was first seen. Only release 0.3.0 reads it, after a rollback.
     #[serde(deserialize_with = "or_default")]
     buffers: u64,
 }
@@ -74,8 +74,8 @@ pub struct ProgressTable {
     calls: Mutex<HashMap<u32, Entry>>,
     /// Spares the other requests the lock.
     has_any: AtomicBool,
-    /// The calls that an earlier process began to serve, with the digests of their buffers.
-    inherited: Vec<(CallId, u64)>,
+    /// The calls that an earlier process began to serve.
+    inherited: Vec<CallId>,
     records: Records,
 }
 
@@ -93,7 +93,7 @@ impl ProgressTable {
             records.inherit(SPLIT_CALL).map(|found| found.map(entry)).collect::<Result<_, _>>()?;
         Ok(Self {
             has_any: AtomicBool::new(!calls.is_empty()),
-            inherited: calls.values().map(|entry| (entry.progress.call, entry.progress.buffers)).collect(),
+            inherited: calls.values().map(|entry| entry.progress.call).collect(),
             calls: Mutex::new(calls),
             records: records.clone(),
         })
@@ -116,12 +116,7 @@ impl ProgressTable {
     }
 
     pub fn is_inherited(&self, call: CallId) -> bool {
-        self.inherited.iter().any(|&(inherited, _)| inherited == call)
-    }
-
-    /// Whether an earlier process began to serve this call, and saw the same buffers. Release 0.2.0 leaves a digest of zero.
-    pub fn is_inherited_unchanged(&self, call: &WaitingCall) -> bool {
-        [call.digest_of_buffers(), 0].iter().any(|&digest| self.inherited.contains(&(call.id, digest)))
+        self.inherited.contains(&call)
     }
 
     pub fn take_reader(&self, progress: &Progress) -> Option<StepReader> {

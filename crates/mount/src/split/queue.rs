@@ -36,6 +36,12 @@ struct State {
     receivers: Vec<SlotWatch>,
     /// The handles through which a call has been gathered.
     gathering_handles: HashSet<u64>,
+    /// Those through which a read has come that is long enough for a part of a cut one.
+    long_handles: HashSet<u64>,
+    /// The highest number among the reads and writes received.
+    last_request: u64,
+    /// The first result of [`Queue::last_request`]. No later read was in the kernel's queue when this process began to serve.
+    last_inherited: Option<u64>,
 }
 
 struct Entry {
@@ -43,6 +49,13 @@ struct Entry {
     /// A write's request, once its thread waits.
     held: Option<Arc<HeldRequest>>,
     may_be_early: bool,
+    least_size: Option<u64>,
+    /// The lowest number among the later reads and writes of its thread that have been received.
+    next_request: u64,
+    /// It is gathered, and the part after it must wait for its outcome.
+    holds_next: bool,
+    /// The offset up to which a leader has written its bytes.
+    written: Option<u64>,
     /// See [`Queue::keep_place`].
     is_suspended: bool,
     stage: Stage,
@@ -70,6 +83,8 @@ pub struct Follower<'queue> {
     queue: &'queue Queue,
     pub part: Part,
     pub held: Option<Arc<HeldRequest>>,
+    /// See [`Queue::note_least_size`].
+    pub least_size: Option<u64>,
     outcome: Option<Result<Vec<Bytes>>>,
 }
 
@@ -87,7 +102,20 @@ impl State {
     }
 
     fn insert(&mut self, part: Part, may_be_early: bool) {
-        let entry = Entry { part, held: None, may_be_early, is_suspended: false, stage: Stage::Unserved };
+        self.last_request = self.last_request.max(part.header.number());
+        let numbers = self.of_thread(&part).map(|it| it.part.header.number());
+        let next_request = numbers.filter(|&it| it > part.header.number()).min().unwrap_or(u64::MAX);
+        let entry = Entry {
+            part,
+            held: None,
+            may_be_early,
+            least_size: None,
+            next_request,
+            holds_next: false,
+            written: None,
+            is_suspended: false,
+            stage: Stage::Unserved,
+        };
         self.entries.entry(part.header.pid).or_default().push(entry);
     }
 }
@@ -116,6 +144,13 @@ impl Queue {
         let mut state = self.state.lock();
         state.receivers.retain(|watch| watch.index != slot.index);
         let part = Part::of(request?)?;
+        state.last_request = state.last_request.max(part.header.number());
+        for earlier in state.of_thread(&part).filter(|it| it.part.header.number() < part.header.number()) {
+            earlier.next_request = earlier.next_request.min(part.header.number());
+        }
+        if !part.is_write() && self.limits.is_long(part.transfer.size) {
+            state.long_handles.insert(part.transfer.handle);
+        }
         let precedes = |earlier: &Part| self.is_followed_by(earlier, &part);
         let may_be_early = state.gathering_handles.contains(&part.transfer.handle)
             || state.receivers.iter().filter_map(|watch| watch.new_request(Part::of)).any(|it| precedes(&it));
@@ -135,6 +170,11 @@ impl Queue {
             None => state.insert(part, true),
         }
         Ticket(self, part)
+    }
+
+    /// Keeps a read's [least size](crate::kernel::least_sizes) for the leader that may serve it.
+    pub fn note_least_size(&self, read: &Part, size: u64) {
+        self.state.lock().entry(read).into_iter().for_each(|entry| entry.least_size = Some(size));
     }
 
     /// Waits while an earlier part may still gather this one. `held` is a write's request. An interrupt ends the wait only once
@@ -157,10 +197,14 @@ impl Queue {
             self.changed.notify_all();
         }
         let turn = loop {
-            let before = state.unserved(part).find(|earlier| self.is_followed_by(&earlier.part, part));
-            match (before.map(|it| it.is_suspended), state.entry(part).map(|entry| &entry.stage)) {
+            let is_in_the_way = |it: &&mut Entry| it.holds_next || matches!(it.stage, Stage::Unserved);
+            let before =
+                state.of_thread(part).filter(is_in_the_way).find(|it| self.is_followed_by(&it.part, part));
+            let before = before.map(|it| it.is_suspended);
+            let is_next_taken = before.is_none() && self.has_gathered_follower(&mut state, part);
+            match (before, state.entry(part).map(|entry| &entry.stage)) {
                 (_, Some(Stage::Served(outcome))) => break Turn::Served(outcome.clone()),
-                (None, Some(Stage::Unserved) | None) => break Turn::Lead,
+                (None, Some(Stage::Unserved) | None) if !is_next_taken => break Turn::Lead,
                 (Some(true), _) if is_interrupted() => return Turn::Served(Err(Errno::INTR)),
                 _ => _ = self.changed.wait_for(&mut state, POLL_INTERVAL),
             }
@@ -173,16 +217,80 @@ impl Queue {
         turn
     }
 
-    /// Takes the parts after `leader`, in order. The kernel must have handed them all out. `note_last` gets the last part
-    /// before any further one can have its turn.
-    pub fn gather(&self, leader: &Part, note_last: impl FnOnce(&Part)) -> Vec<Follower<'_>> {
+    /// A leader gives its followers back one by one, and none must go on without those after it.
+    fn has_gathered_follower(&self, state: &mut State, part: &Part) -> bool {
+        let mut last = *part;
+        while let Some(next) = state.of_thread(part).find(|later| self.is_followed_by(&last, &later.part)) {
+            match next.stage {
+                Stage::Unserved => last = next.part,
+                Stage::Gathered => return true,
+                Stage::Served(_) => break,
+            }
+        }
+        false
+    }
+
+    /// Whether the part after this one has been received, and waits.
+    pub fn has_follower(&self, part: &Part) -> bool {
+        self.state.lock().unserved(part).any(|later| self.is_followed_by(part, &later.part))
+    }
+
+    /// Where the parts from `leader` on end, if the kernel may have more of their call to send.
+    pub fn open_end(&self, leader: &Part) -> Option<u64> {
+        let received = self.await_earlier_requests();
+        let (mut state, mut last) = (self.state.lock(), *leader);
+        while let Some(next) = state.unserved(leader).find(|later| self.is_followed_by(&last, &later.part)) {
+            last = next.part;
+        }
+        self.may_go_on(&mut state, &last, received).then(|| last.bytes().end)
+    }
+
+    /// Returns a number up to which every request has been received. Later ones can overtake each other.
+    fn await_earlier_requests(&self) -> u64 {
+        let received = self.state.lock().last_request;
         self.await_receivers.get().inspect(|wait| wait());
+        received
+    }
+
+    /// A call is complete if its thread has gone on to a request that is not its next part.
+    fn may_go_on(&self, state: &mut State, last: &Part, received: u64) -> bool {
+        self.limits.gathers(last) && state.entry(last).is_none_or(|entry| entry.next_request > received)
+    }
+
+    /// The offset up to which an earlier leader has written this request's bytes.
+    pub fn written_of(&self, write: &Part) -> Option<u64> {
+        self.state.lock().entry(write)?.written
+    }
+
+    /// Takes the parts after `leader`, in order. The kernel must have handed out all that it has queued. `note_last` gets
+    /// the last part before any further one can have its turn.
+    ///
+    /// Also returns whether the call is *open*: its thread `is_submitting`, and may send more of it. The leader must then
+    /// [leave](Self::leave) by itself, and any further part waits until the last one has its outcome.
+    pub fn gather(
+        &self,
+        leader: &Part,
+        is_submitting: bool,
+        note_last: impl FnOnce(&Part),
+    ) -> (Vec<Follower<'_>>, bool) {
+        let received = self.await_earlier_requests();
         let (mut state, mut last, mut followers) = (self.state.lock(), *leader, Vec::new());
         while let Some(next) = state.unserved(leader).find(|later| self.is_followed_by(&last, &later.part)) {
             (next.stage, last) = (Stage::Gathered, next.part);
-            followers.push(Follower { queue: self, part: last, held: None, outcome: None });
+            followers.push(Follower {
+                queue: self,
+                part: last,
+                held: None,
+                least_size: next.least_size,
+                outcome: None,
+            });
         }
         note_last(&last);
+        let is_open = is_submitting && self.may_go_on(&mut state, &last, received);
+        state.entry(&last).into_iter().for_each(|entry| entry.holds_next = is_open);
+        if !leader.is_write() && last.bytes().end - leader.bytes().start >= self.limits.shortest_cut() {
+            state.long_handles.insert(leader.transfer.handle);
+        }
         state.gathering_handles.extend(followers.first().map(|_| leader.transfer.handle));
         // A write that can be neither kept nor spilled waits for memory, which these parts may be holding.
         let deadline = Instant::now() + MAX_WAIT_FOR_CALLER;
@@ -193,8 +301,10 @@ impl Queue {
             follower.held = state.entry(&follower.part).and_then(|entry| entry.held.clone());
         }
         drop(state);
-        self.leave(leader);
-        followers
+        if !is_open {
+            self.leave(leader);
+        }
+        (followers, is_open)
     }
 
     /// For a read that a handover has suspended, or that a predecessor has left. Its later parts are not served without it.
@@ -219,19 +329,49 @@ impl Queue {
         }
     }
 
-    pub(super) fn has_ungathered_write(&self) -> bool {
+    /// No read that the kernel has handed out has a higher number.
+    pub fn last_request(&self) -> u64 {
+        self.await_receivers.get().inspect(|wait| wait());
+        let state = &mut *self.state.lock();
+        state.last_inherited.get_or_insert(state.last_request);
+        state.last_request
+    }
+
+    /// Whether the read may be a part of a long call. `is_inherited` says that a predecessor has opened its handle.
+    pub fn may_be_in_a_long_call(&self, read: &Part, is_inherited: impl FnOnce() -> bool) -> bool {
+        let (last, is_inherited) = (self.last_request(), is_inherited());
         let state = self.state.lock();
-        state.entries.values().flatten().any(|it| it.part.is_write() && matches!(it.stage, Stage::Unserved))
+        state.long_handles.contains(&read.transfer.handle)
+            || (is_inherited && read.header.number() <= state.last_inherited.unwrap_or(last))
+    }
+
+    pub fn ungathered_writes(&self) -> usize {
+        let state = self.state.lock();
+        state
+            .entries
+            .values()
+            .flatten()
+            .filter(|it| it.part.is_write() && matches!(it.stage, Stage::Unserved))
+            .count()
     }
 
     pub(super) fn release(&self, handle: u64) {
-        self.state.lock().gathering_handles.remove(&handle);
+        let mut state = self.state.lock();
+        state.gathering_handles.remove(&handle);
+        state.long_handles.remove(&handle);
     }
 }
 
 impl Follower<'_> {
     pub fn finish(mut self, outcome: Result<Vec<Bytes>>) {
         self.outcome = Some(outcome);
+    }
+
+    /// Leaves a write to its own thread. Any of its bytes before `written` have been stored.
+    pub fn give_back(self, written: u64) {
+        if written > self.part.transfer.offset {
+            self.queue.state.lock().entry(&self.part).into_iter().for_each(|it| it.written = Some(written));
+        }
     }
 }
 
@@ -240,6 +380,7 @@ impl Drop for Follower<'_> {
         self.held = None;
         if let Some(entry) = self.queue.state.lock().entry(&self.part) {
             entry.stage = self.outcome.take().map_or(Stage::Unserved, Stage::Served);
+            entry.holds_next = false;
         }
         self.queue.changed.notify_all();
     }

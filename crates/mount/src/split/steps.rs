@@ -50,17 +50,8 @@ pub fn steps_for_part(unwritten: Range<u64>, call_end: u64, is_append: bool) -> 
         .collect()
 }
 
-/// Where the kernel may have ended a longer asynchronous read, and the size that it went by. If the file has grown past `end`
-/// since, the read ends at `size`, because the file may never have ended at `end`.
-#[derive(Clone, Copy)]
-pub struct Cut {
-    pub end: u64,
-    pub size: u64,
-}
-
 /// Hands out the bytes of one call in pieces of any length, but fetches them in steps.
 pub struct StepReader {
-    pub cut: Option<Cut>,
     /// What has yet to be fetched. It is empty once the end of the file has been met.
     unfetched: Range<u64>,
     ahead: Vec<Bytes>,
@@ -70,7 +61,7 @@ pub struct StepReader {
 
 impl StepReader {
     pub fn new(call: Range<u64>) -> Self {
-        Self { cut: None, unfetched: call, ahead: Vec::new(), credits: Vec::new() }
+        Self { unfetched: call, ahead: Vec::new(), credits: Vec::new() }
     }
 
     pub fn is_next(&self, step: &Range<u64>) -> bool {

@@ -383,7 +383,7 @@ mod tests {
         let device = DeviceNumber(u32::MAX, std::process::id());
         let listener = Listener::bind(device).unwrap();
         let mount = RunningMount { path: PathBuf::new(), device, owner: geteuid().as_raw() };
-        // Supervisors of the first release may still be running, so this text must stay a valid request.
+        // Supervisors of release 0.3.0 may still be running, so this text must stay a valid request.
         let request: serde_json::Value = r#"{"binary":"/bin/true","flags":["-v"]}"#.parse().unwrap();
         let is_accepted = |choose: fn(OwnedFd) -> Option<OwnedFd>| {
             let (supervisor, key) = mount.connect(ANSWER_TIMEOUT).unwrap().unwrap();

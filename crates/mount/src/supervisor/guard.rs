@@ -8,6 +8,9 @@
 //! Invariant: a connection is aborted only if `/proc` shows that a dead process has it open, and that no live one does.
 //! Linux names a descriptor's connection there since 6.16. It does so by a number that passes to a later mount, while old
 //! descriptors still show it. So only the mounting user's processes count, and a connection is known by its open directory.
+//! On older kernels the guard goes by the file of request slots, which the same processes have open.
+//!
+//! The connection of a [sync block](crate::fuse::sync_block) needs no abort of its own: it ends when those threads exit.
 
 use std::ffi::CStr;
 use std::fs::{self, File};
@@ -25,10 +28,14 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, 
 
 use super::protocol::{NOTIFY_VARIABLE, SETTINGS_VARIABLE};
 use super::succession::this_program;
-use crate::fuse::DeviceNumber;
+use crate::fuse::{DeviceNumber, is_linux_at_least, slots};
 
 /// Set in a guard, to the number of its connection.
 pub const GUARD_VARIABLE: &str = "CATENA_GUARD";
+/// Set in a guard, to the inode number of the file of request slots.
+const SLOTS_VARIABLE: &str = "CATENA_GUARD_SLOTS";
+/// From this version on, `fdinfo` names a descriptor's connection.
+const NAMES_CONNECTIONS: (u32, u32) = (6, 16);
 /// Whoever kills the mount's processes by name should spare the guard.
 const NAME: &CStr = c"fuse-guard";
 const CONNECTIONS: &str = "/sys/fs/fuse/connections";
@@ -41,11 +48,13 @@ pub struct Connection {
     number: u32,
     /// In the file system `fusectl`. It is empty once the mount has gone.
     directory: OwnedFd,
+    /// The inode number of the file of request slots, if that stands for the connection.
+    slots: Option<u64>,
 }
 
 /// Who has a connection open.
 enum Holder {
-    /// With the descriptor's file in `fdinfo`.
+    /// With the descriptor's link in `/proc`.
     Live(PathBuf),
     OnlyDead,
     Nobody,
@@ -63,14 +72,15 @@ impl Connection {
             openat(root, number.to_string(), flags, Mode::empty())
         };
         let in_usual_place = |_| openat(CWD, format!("{CONNECTIONS}/{number}"), flags, Mode::empty());
-        Some(Self { number, directory: in_own_mount().or_else(in_usual_place).ok()? })
+        Some(Self { number, directory: in_own_mount().or_else(in_usual_place).ok()?, slots: None })
     }
 
     /// The guard is no child of this process, and lasts for as long as the mount.
-    pub fn start_guard(self, settings: &str) -> io::Result<()> {
+    pub fn start_guard(self, settings: &str, slots: &OwnedFd) -> io::Result<()> {
         let mut command = this_program();
         command.arg0(NAME.to_string_lossy().as_ref());
         command.env(GUARD_VARIABLE, self.number.to_string()).env(SETTINGS_VARIABLE, settings);
+        command.env(SLOTS_VARIABLE, rustix::fs::fstat(slots)?.st_ino.to_string());
         command.env_remove(NOTIFY_VARIABLE).stdin(self.directory).stdout(Stdio::null()).stderr(Stdio::null());
         let detach = || {
             rustix::process::setsid()?;
@@ -129,15 +139,22 @@ impl Connection {
         Ok(found)
     }
 
-    /// `thread` is a directory in `/proc`. Reading the `fdinfo` of any other kind of file could block.
+    /// `thread` is a directory in `/proc`.
     fn descriptor_in(&self, thread: &Path) -> Option<PathBuf> {
-        let is_device = |link: &PathBuf| fs::read_link(link).is_ok_and(|it| it == Path::new("/dev/fuse"));
-        let devices = entries(&thread.join("fd")).filter(is_device);
-        devices.filter_map(|it| Some(thread.join("fdinfo").join(it.file_name()?))).find(|it| self.is_in(it))
+        entries(&thread.join("fd")).find(|link| self.is_in(link))
     }
 
-    fn is_in(&self, fdinfo: &Path) -> bool {
-        let text = fs::read_to_string(fdinfo).unwrap_or_default();
+    /// A look at any other kind of file could block.
+    fn is_in(&self, link: &Path) -> bool {
+        let target = fs::read_link(link).unwrap_or_default();
+        if let Some(inode) = self.slots {
+            return target == Path::new(&format!("/memfd:{} (deleted)", slots::FILE_NAME))
+                && fs::metadata(link).is_ok_and(|file| file.ino() == inode);
+        }
+        let fdinfo = link.file_name().map(|number| link.with_file_name("../fdinfo").join(number));
+        let text =
+            fdinfo.filter(|_| target == Path::new("/dev/fuse")).and_then(|it| fs::read_to_string(it).ok());
+        let text = text.unwrap_or_default();
         text.lines().any(|line| {
             line.strip_prefix("fuse_connection:").map(str::trim) == Some(&self.number.to_string())
         })
@@ -148,8 +165,12 @@ impl Connection {
 pub fn run(number: &str) -> Result<()> {
     rustix::thread::set_name(NAME)?;
     std::env::set_current_dir("/")?;
-    let connection =
-        Connection { number: number.parse()?, directory: io::stdin().as_fd().try_clone_to_owned()? };
+    let slots = std::env::var(SLOTS_VARIABLE).ok().filter(|_| !is_linux_at_least(NAMES_CONNECTIONS));
+    let connection = Connection {
+        number: number.parse()?,
+        directory: io::stdin().as_fd().try_clone_to_owned()?,
+        slots: slots.map(|inode| inode.parse()).transpose()?,
+    };
     let mut unseen_for = Duration::ZERO;
     loop {
         match connection.holder()? {

@@ -6,10 +6,12 @@
 //!
 //! Invariant: at most one serving process has been given the recovery table and can still run.
 
+pub mod appenders;
 mod backoff;
 mod control;
 pub mod guard;
-mod process;
+mod inflater;
+pub mod process;
 pub mod protocol;
 pub mod succession;
 mod watchdog;
@@ -34,12 +36,15 @@ use self::backoff::Backoff;
 use self::control::{Caller, Listener};
 pub use self::control::{Remount, RunningMount};
 use self::guard::Connection;
+use self::inflater::Inflater;
 use self::process::{Ending, Event, Process, Program};
 use self::protocol::{FIRST, MountOptions, MountState, NOTIFY_VARIABLE, Order, REPLACEMENT, RESTART, Report};
 use self::succession::{Descriptors, Standby, Succession};
 use self::watchdog::Watchdog;
+use crate::fuse::followed_nodes::FollowedNodes;
+use crate::fuse::sync_block::{StandIn, SyncBlock};
 use crate::fuse::{
-    Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, keep_answering_destroy, slots,
+    Device, DeviceNumber, MountPoint, Mounted, ReadAheadSetting, SyncPath, keep_answering_destroy, slots,
 };
 
 /// The signals that unmount.
@@ -56,7 +61,7 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 pub fn run(
     path: &Path,
     pid_file: Option<PathBuf>,
-    syncfs: bool,
+    syncs: SyncPath,
     settings: &str,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
@@ -65,15 +70,18 @@ pub fn run(
     {
         tracing::info!("ended the calls that waited for the dead mount on {}", path.display());
     }
-    let mount_point = MountPoint::prepare(path, syncfs)?;
+    let mount_point = MountPoint::prepare(path, syncs)?;
     let mut supervisor =
         Supervisor::new(pid_file, settings.into(), RecoveryTable::create_file()?, slots::create_file()?)?;
     let mut process = Process::start(Program::current()?, FIRST)?;
     let options = supervisor.await_prepared(&mut process, || Ok(()))?;
     supervisor.resume(&mut process, || Ok(()))?;
     let mount = Mount::new(mount_point, options)?;
+    supervisor.has_lost_syncfs = mount.sync_block.is_some();
     supervisor.serve(&mut process, &mount)?;
-    if let Some(Err(error)) = Connection::open(mount.device_number).map(|it| it.start_guard(settings)) {
+    if let Some(Err(error)) =
+        Connection::open(mount.device_number).map(|it| it.start_guard(settings, &supervisor.slots))
+    {
         tracing::warn!("calls may hang if this mount is killed, as its guard cannot be started: {error}");
     }
     tracing::info!("mounted on {}", path.display());
@@ -91,10 +99,17 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
         Supervisor::new(state.pid_file.map(path_of), settings, descriptors.table, descriptors.slots)?;
     let device = Arc::new(Device::inherit(descriptors.device, negotiated));
     supervisor.oom_score_adjustment = state.oom_score_adjustment;
+    supervisor.watchdog = descriptors
+        .mapped_nodes
+        .map(|file| Watchdog::new(file, device.clone(), state.device_number))
+        .transpose()?;
     supervisor.has_lost_syncfs = state.has_lost_syncfs;
-    supervisor.watchdog =
-        descriptors.mapped_nodes.map(|file| Watchdog::new(file, device.clone())).transpose()?;
+    supervisor.followed = Arc::new(FollowedNodes::open(descriptors.followed_nodes)?);
+    supervisor.inflater =
+        Some(Inflater::start(supervisor.followed.clone(), device.clone(), state.device_number)?);
     let listener = Listener::bind(state.device_number)?;
+    let stand_in = |sent| StandIn::start(SyncBlock::inherit(sent)?, Some(&device));
+    let sync_block = descriptors.sync_block.map(stand_in).transpose()?;
 
     let process = adopt();
     supervisor.serving = process.pidfd.clone();
@@ -103,6 +118,7 @@ pub fn succeed(on_ready: impl FnOnce()) -> Result<()> {
         device,
         device_number: state.device_number,
         read_ahead: descriptors.read_ahead.map(Into::into),
+        sync_block,
         listener,
         options,
     };
@@ -122,12 +138,14 @@ fn run_until_unmounted(mut supervisor: Supervisor, mut process: Process, mut mou
     supervisor.standby = None;
     let unmounting = begin_unmounting(mount.mounted.take());
     let stopped = supervised.and_then(|()| supervisor.stop(&mut process));
+    let sync_block = mount.sync_block.take();
     // Closing the device fails the requests that the unmount may still be waiting for.
-    drop((process, mount, supervisor.watchdog.take()));
+    drop((process, mount, supervisor.watchdog.take(), supervisor.inflater.take()));
     while unmounting.recv_timeout(SIGNAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         supervisor.check_signals();
     }
     stopped?;
+    sync_block.into_iter().for_each(StandIn::retire);
     tracing::info!("unmounted {}", path.display());
     Ok(())
 }
@@ -149,6 +167,7 @@ struct Mount {
     device: Arc<Device>,
     device_number: DeviceNumber,
     read_ahead: Option<ReadAheadSetting>,
+    sync_block: Option<StandIn>,
     listener: Listener,
     options: MountOptions,
 }
@@ -156,7 +175,7 @@ struct Mount {
 impl Mount {
     fn new(mount_point: MountPoint, options: MountOptions) -> Result<Self> {
         let request_bytes = crate::request_bytes(options.max_request_kib);
-        let (device, mounted) = mount_point.mount(options.read_only, request_bytes)?;
+        let (device, mounted, sync_block) = mount_point.mount(options.read_only, request_bytes)?;
         let device_number = mounted.device_number()?;
         let listener = Listener::bind(device_number).context("cannot open the control socket")?;
         Ok(Self {
@@ -164,6 +183,7 @@ impl Mount {
             mounted: Some(mounted),
             device: Arc::new(device),
             device_number,
+            sync_block,
             listener,
             options,
         })
@@ -210,6 +230,8 @@ struct Supervisor {
     watchdog: Option<Watchdog>,
     /// That process's pidfd. It would outlive an exit that did not kill it.
     serving: Option<Arc<OwnedFd>>,
+    followed: Arc<FollowedNodes>,
+    inflater: Option<Inflater>,
     /// During a handover or a restart.
     standby: Option<Standby>,
     /// The configuration file's text, as this process read it.
@@ -235,6 +257,8 @@ impl Supervisor {
             pid_file,
             watchdog: None,
             serving: None,
+            followed: Arc::new(FollowedNodes::create()?),
+            inflater: None,
             standby: None,
             settings,
         })
@@ -314,7 +338,16 @@ impl Supervisor {
         go_on: impl Fn() -> Result<()>,
     ) -> Result<MountOptions> {
         match self.await_report(process, go_on)? {
-            Report::Prepared { options, settings, proc_id, .. } => {
+            Report::Prepared {
+                options,
+                settings,
+                proc_id,
+                lists_followed_nodes,
+                attends_to_sync_block,
+                ..
+            } => {
+                process.lists_followed_nodes = lists_followed_nodes;
+                process.attends_to_sync_block = attends_to_sync_block;
                 (process.program.settings, process.proc_id) = (settings, proc_id);
                 Ok(options)
             }
@@ -329,8 +362,12 @@ impl Supervisor {
         {
             tracing::warn!("cannot write {}: {error}", path.display());
         }
-        process
-            .order(Order::Resume { oom_score_adjustment: self.oom_score_adjustment }, &[self.table.as_fd()]);
+        if !process.lists_followed_nodes {
+            // The process would not learn of an inflation, and would let the list go out of date.
+            (self.inflater, self.followed) = (None, Arc::new(FollowedNodes::create()?));
+        }
+        let order = Order::Resume { oom_score_adjustment: self.oom_score_adjustment };
+        process.order(order, &[self.table.as_fd(), self.followed.as_fd()]);
         match self.await_report(process, go_on)? {
             Report::Resumed {} => Ok(()),
             report => Err(unexpected(&report)),
@@ -349,15 +386,24 @@ impl Supervisor {
     }
 
     fn serve(&mut self, process: &mut Process, mount: &Mount) -> Result<()> {
+        if self.inflater.is_none() {
+            self.inflater =
+                Some(Inflater::start(self.followed.clone(), mount.device.clone(), mount.device_number)?);
+        }
         let mut descriptors = vec![mount.device.as_fd(), self.slots.as_fd()];
         descriptors.extend(mount.read_ahead.as_ref().map(AsFd::as_fd));
         self.serving = process.pidfd.clone();
         let state = self.serving.is_some().then(|| self.state_of(mount));
-        process.order(Order::Serve { negotiated: mount.device.negotiated(), mount: state }, &descriptors);
+        let is_attended = process.attends_to_sync_block && state.is_some();
+        mount.sync_block.iter().for_each(|it| it.set_attended(is_attended, &mount.device));
+        let sync_block = mount.sync_block.as_ref().filter(|_| is_attended);
+        descriptors.extend(sync_block.map(|it| it.block.as_fd()));
+        let (negotiated, has_sync_block) = (mount.device.negotiated(), sync_block.is_some());
+        process.order(Order::Serve { negotiated, mount: state, has_sync_block }, &descriptors);
         match self.await_report(process, || Ok(()))? {
             Report::Serving {} => {
                 self.backoff.note_serving(Instant::now());
-                let watch = |file| Watchdog::new(file, mount.device.clone());
+                let watch = |file| Watchdog::new(file, mount.device.clone(), mount.device_number);
                 self.watchdog = process.mapped_nodes.take().map(watch).transpose()?;
                 Ok(())
             }
@@ -467,8 +513,10 @@ impl Supervisor {
             table: self.table.as_fd(),
             device: mount.device.as_fd(),
             slots: self.slots.as_fd(),
+            followed_nodes: self.followed.as_fd(),
             mapped_nodes: self.watchdog.as_ref().map(Watchdog::file),
             read_ahead: mount.read_ahead.as_ref().map(AsFd::as_fd),
+            sync_block: mount.sync_block.as_ref().map(|it| it.block.as_fd()),
             metrics_socket: old.socket(),
         };
         // If that fails, the earlier standby ends too, since it does not know of these processes.

@@ -96,6 +96,8 @@ pub struct Process {
     /// Known once it has reported [`Report::Prepared`].
     pub proc_id: Option<u32>,
     /// From the same report.
+    pub lists_followed_nodes: bool,
+    pub attends_to_sync_block: bool,
     /// The file that came with [`Report::Serving`].
     pub mapped_nodes: Option<OwnedFd>,
     /// `None` for a process that was adopted.
@@ -130,6 +132,8 @@ impl Process {
         Ok(Self {
             program,
             proc_id: None,
+            lists_followed_nodes: false,
+            attends_to_sync_block: false,
             mapped_nodes: None,
             pidfd: pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).ok().map(Arc::new),
             child: Some(child),
@@ -151,6 +155,8 @@ impl Process {
         Self {
             program,
             proc_id,
+            lists_followed_nodes: false,
+            attends_to_sync_block: true,
             mapped_nodes: None,
             child: None,
             pidfd: Some(Arc::new(pidfd)),

@@ -43,12 +43,13 @@ pub const SETTINGS_VARIABLE: &str = "CATENA_SERVING_SETTINGS";
 pub const NOTIFY_VARIABLE: &str = "NOTIFY_SOCKET";
 
 const MAX_MESSAGE_BYTES: usize = 128 << 10;
-const MAX_DESCRIPTORS: usize = 8;
+const MAX_DESCRIPTORS: usize = 16;
 
 /// From the supervisor to a serving process.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Carries the recovery table's file. No other process uses the table any more.
+    /// The file of [`FollowedNodes`](crate::fuse::followed_nodes::FollowedNodes) follows, unless the supervisor is of release 0.3.0.
     Resume {
         /// The `oom_score_adj` that the mount was started with. The supervisor has lowered its own.
         oom_score_adjustment: Option<i32>,
@@ -59,6 +60,9 @@ pub enum Order {
         /// If given, the process outlives this supervisor, and [starts another](super::succession).
         #[serde(default)]
         mount: Option<MountState>,
+        /// The [sync block](crate::fuse::sync_block) comes too, last. Only a process that attends to one gets it.
+        #[serde(default)]
+        has_sync_block: bool,
     },
     /// Finish the calls in flight, report [`Report::HandedOver`] and exit, or else report [`Report::StillServing`].
     HandOver {},
@@ -76,9 +80,12 @@ pub enum Report {
         settings: String,
         /// The process's ID in `/proc`, which may belong to another PID namespace than the supervisor.
         proc_id: Option<u32>,
-        /// Always true. The previous release's supervisor reads it.
+        /// False only in release 0.3.0.
         #[serde(default)]
-        answers_syncfs: bool,
+        attends_to_sync_block: bool,
+        /// The process keeps the list of [followed nodes](crate::fuse::followed_nodes), and heeds the inflations in it.
+        #[serde(default)]
+        lists_followed_nodes: bool,
     },
     Resumed {},
     /// May carry the file of [`MappedNodes`](crate::fuse::MappedNodes).
@@ -104,9 +111,6 @@ pub struct MountOptions {
     pub subdir: PathBuf,
     pub read_only: bool,
     pub max_request_kib: Option<u32>,
-    /// Whether `--syncfs` was asked for. Only a supervisor from before that was the default compares it.
-    #[serde(default)]
-    pub syncfs: bool,
 }
 
 /// What a supervisor knows about its mount, and the one that replaces it needs.
@@ -119,7 +123,7 @@ pub struct MountState {
     pub oom_score_adjustment: Option<i32>,
     /// The value of [`NOTIFY_VARIABLE`].
     pub notify_socket: Option<String>,
-    /// An early release has answered `ENOSYS` to `SYNCFS`, after which the kernel never sends that request again.
+    /// The mount has the type `fuseblk`, but the kernel sends it no `SYNCFS`. Without a sync block it must not buffer.
     #[serde(default)]
     pub has_lost_syncfs: bool,
 }
@@ -213,9 +217,9 @@ impl AsFd for Channel {
 mod tests {
     use super::*;
 
-    /// Supervisors of the first release may still be running, so these texts must never change.
+    /// Supervisors of release 0.3.0 may still be running, so these texts must never change.
     #[test]
-    fn the_messages_of_the_first_supervisor_are_still_understood_both_ways() {
+    fn the_messages_of_an_older_supervisor_are_still_understood_both_ways() {
         fn check<T: Serialize + DeserializeOwned>(text: &str) {
             let (old, new) = (text.parse().unwrap(), serde_json::from_str::<T>(text).unwrap());
             assert!(is_within(&old, &serde_json::to_value(new).unwrap()), "{text}");
@@ -239,8 +243,6 @@ mod tests {
         [
             r#"{"Prepared":{"settings":"","proc_id":7,
                 "options":{"cluster":"c","subdir":"/","read_only":true,"max_request_kib":128}}}"#,
-            r#"{"Prepared":{"settings":"","proc_id":7,
-                "options":{"cluster":"c","subdir":"/","read_only":false,"max_request_kib":null,"syncfs":true}}}"#,
             r#"{"Resumed":{}}"#,
             r#"{"Serving":{}}"#,
             r#"{"HandedOver":{}}"#,

@@ -47,8 +47,10 @@ pub struct Descriptors<File = OwnedFd> {
     pub table: File,
     pub device: File,
     pub slots: File,
+    pub followed_nodes: File,
     pub mapped_nodes: Option<File>,
     pub read_ahead: Option<File>,
+    pub sync_block: Option<File>,
     pub metrics_socket: Option<File>,
 }
 
@@ -100,11 +102,25 @@ impl Succession {
     }
 
     fn send(&self, channel: &Channel, pidfd: BorrowedFd, descriptors: &Descriptors<impl AsFd>) -> Result<()> {
-        let Descriptors { table, device, slots, mapped_nodes, read_ahead, metrics_socket } = descriptors;
-        let files =
-            [table, device, slots].into_iter().chain(mapped_nodes).chain(read_ahead).chain(metrics_socket);
+        let Descriptors {
+            table,
+            device,
+            slots,
+            followed_nodes,
+            mapped_nodes,
+            read_ahead,
+            sync_block,
+            metrics_socket,
+        } = descriptors;
+        let files = [table, device, slots, followed_nodes]
+            .into_iter()
+            .chain(mapped_nodes)
+            .chain(read_ahead)
+            .chain(sync_block)
+            .chain(metrics_socket);
         let sent = Vec::from_iter([pidfd].into_iter().chain(files.map(AsFd::as_fd)));
-        Ok(channel.send(&(self, mapped_nodes.is_some(), read_ahead.is_some()), &sent)?)
+        Ok(channel
+            .send(&(self, mapped_nodes.is_some(), read_ahead.is_some(), sync_block.is_some()), &sent)?)
     }
 
     fn command(&self, stage: &str, channel: OwnedFd) -> Command {
@@ -124,8 +140,10 @@ impl Succession {
         // The kernel has named this process after the link from which it was started.
         rustix::thread::set_name(c"catena")?;
         let channel = Channel::on_standard_input()?;
-        let ((mut succession, has_mapped_nodes, has_read_ahead), received): ((Self, bool, bool), _) =
-            channel.receive()?;
+        let ((mut succession, has_mapped_nodes, has_read_ahead, has_sync_block), received): (
+            (Self, bool, bool, bool),
+            _,
+        ) = channel.receive()?;
         let mut received = received.into_iter();
         let mut next = || received.next().context("too few descriptors have been sent");
         let pidfd = next()?;
@@ -133,8 +151,10 @@ impl Succession {
             table: next()?,
             device: next()?,
             slots: next()?,
+            followed_nodes: next()?,
             mapped_nodes: has_mapped_nodes.then(&mut next).transpose()?,
             read_ahead: has_read_ahead.then(&mut next).transpose()?,
+            sync_block: has_sync_block.then(&mut next).transpose()?,
             metrics_socket: next().ok(),
         };
         succession.settings = std::env::var(SETTINGS_VARIABLE)?;

@@ -10,12 +10,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use catena_chain::{Envelope, Message};
 use catena_types::{ChainId, ChainVersion, Payload, TargetId, Version};
 use catena_wire::Lane;
 use catena_wire::storage::Request;
 
 use super::ReplicaHandle;
+use super::cut_through::CutThrough;
 use super::peer_data::{Origin, PeerAck, PeerData};
 use super::peers::Peers;
 use crate::link_permits::needs_permit;
@@ -74,15 +76,18 @@ impl Forward {
             self.send_in_background();
             return None;
         };
-        let mut unsent = &self.payload.bytes()[..];
-        let outcome = self.queue_headers(&mut lane).and_then(|()| lane.try_send(&mut unsent));
-        let is_sent = outcome.inspect_err(|error| self.handle_loss(error)).ok()?;
-        let in_flight = InFlight { lane, unsent_bytes: unsent.len(), forward: self };
-        if !is_sent {
-            in_flight.send_in_background();
-            return None;
-        }
-        Some(in_flight)
+        self.queue_headers(&mut lane).inspect_err(|error| self.handle_loss(error)).ok()?;
+        InFlight { lane, unsent: Unsent::all_of(&self.payload), forward: self }.start()
+    }
+
+    /// Takes over the lane on which this write's bytes have begun to go, if there is one.
+    pub fn continue_from(self, cut_through: &mut CutThrough) -> Forwarding {
+        let Some((lane, sent_bytes)) = cut_through.take_lane(&self.peer_data, &self.payload) else {
+            return Forwarding::Whole(self.into());
+        };
+        let (bytes, message) =
+            (self.payload.bytes().slice(sent_bytes..), Some(self.peer_data.envelope.clone()));
+        Forwarding::Begun(InFlight { lane, unsent: Unsent { bytes, message }, forward: self }.into())
     }
 
     /// Returns the send's guard if the receiver acknowledged the message.
@@ -121,15 +126,52 @@ impl Forward {
     }
 }
 
+/// A data message, as the protocol's step leaves it.
+pub enum Forwarding {
+    Whole(Box<Forward>),
+    Begun(Box<InFlight>),
+}
+
+/// What is left to send of a data message.
+pub struct Unsent {
+    bytes: Bytes,
+    /// It follows bytes that were cut through.
+    message: Option<Envelope>,
+}
+
+impl Unsent {
+    pub fn all_of(payload: &Payload) -> Self {
+        Self { bytes: payload.bytes().clone(), message: None }
+    }
+
+    /// Sends what fits. True once all has gone.
+    pub fn try_send(&mut self, lane: &mut Lane) -> io::Result<bool> {
+        while lane.try_lend(&mut self.bytes)? {
+            let Some(message) = self.message.take() else { return Ok(true) };
+            lane.queue(&message)?;
+        }
+        Ok(false)
+    }
+}
+
 /// A data message that has a lane, and no acknowledgement yet.
 #[must_use]
 pub struct InFlight {
     forward: Forward,
     lane: Lane,
-    unsent_bytes: usize,
+    unsent: Unsent,
 }
 
 impl InFlight {
+    /// As [`Forward::start`].
+    pub fn start(mut self) -> Option<Self> {
+        if self.unsent.try_send(&mut self.lane).inspect_err(|error| self.forward.handle_loss(error)).ok()? {
+            return Some(self);
+        }
+        self.send_in_background();
+        None
+    }
+
     /// Takes the acknowledgement if it comes in time. Otherwise another thread waits for it.
     pub fn finish_within(mut self, limit: Duration) {
         if self.lane.readable_within(limit) { drop(self.finish()) } else { self.send_in_background() }
@@ -140,10 +182,9 @@ impl InFlight {
     }
 
     fn finish(self) -> Option<SendGuard> {
-        let Self { forward, lane, unsent_bytes } = self;
-        let _bulk = catena_wire::Bulk::for_bytes(unsent_bytes);
-        let (bytes, version) = (forward.payload.bytes(), forward.peer_data.envelope.version);
-        let unsent = &bytes[bytes.len() - unsent_bytes..];
+        let Self { forward, lane, unsent } = self;
+        let _bulk = catena_wire::Bulk::for_bytes(unsent.bytes.len());
+        let version = forward.peer_data.envelope.version;
         let ack = forward.send_guard.handle.finish_exchange(lane, unsent, version, None);
         forward.end(ack)
     }

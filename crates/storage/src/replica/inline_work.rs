@@ -2,7 +2,7 @@
 //!
 //! Passing a small write to one thread to forward it, and to another to stage it, takes longer than sending it. So the
 //! protocol step leaves both jobs here, and the receiving thread runs them after it has released the replica's lock:
-//! first the send, which never waits, and then the staging.
+//! first the send, which never waits, and then the staging. Of a large write it sends only the rest of a [`CutThrough`].
 //!
 //! Invariants:
 //! - Every job either goes to a thread pool at once, or is stored here and run by [`InlineWork::run_after_lock`].
@@ -14,7 +14,8 @@ use catena_chunks::{Class, Reservation};
 use catena_types::Patch;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::forward::{Forward, InFlight};
+use super::cut_through::CutThrough;
+use super::forward::{Forward, Forwarding, InFlight};
 use super::peer_data::Origin;
 use super::{DiskWork, ReplicaHandle};
 use crate::target::Target;
@@ -33,7 +34,8 @@ pub struct InlineWork {
     pub origin: Origin,
     /// Jobs are stored here only if this permit was obtained.
     permit: Option<OwnedSemaphorePermit>,
-    forward: Option<Forward>,
+    cut_through: CutThrough,
+    forward: Option<Forwarding>,
     stage: Option<Box<dyn DiskWork>>,
 }
 
@@ -41,18 +43,21 @@ impl InlineWork {
     pub fn for_write(
         target: &Target,
         patch: Patch,
-        origin: Origin,
+        (origin, cut_through): (Origin, CutThrough),
         reservation: Option<Reservation>,
     ) -> Self {
         let permit = (patch.length <= MAX_INLINE_BYTES)
             .then(|| target.inline_work_permits.clone().try_acquire_owned().ok());
-        Self { reservation, origin, permit: permit.flatten(), ..Self::default() }
+        Self { reservation, origin, cut_through, permit: permit.flatten(), ..Self::default() }
     }
 
     pub fn forward(&mut self, forward: Forward) {
-        match self.forward {
-            None if self.permit.is_some() => self.forward = Some(forward),
-            _ => forward.send_in_background(),
+        if self.forward.is_some() {
+            return forward.send_in_background();
+        }
+        match forward.continue_from(&mut self.cut_through) {
+            Forwarding::Whole(forward) if self.permit.is_none() => forward.send_in_background(),
+            forwarding => self.forward = Some(forwarding),
         }
     }
 
@@ -65,7 +70,11 @@ impl InlineWork {
 
     /// Returns the data message that was sent, if its acknowledgement is still to be taken.
     pub fn run_after_lock(self, handle: &Arc<ReplicaHandle>) -> Option<InFlight> {
-        let in_flight = self.forward.and_then(Forward::start);
+        drop(self.cut_through);
+        let in_flight = self.forward.and_then(|forwarding| match forwarding {
+            Forwarding::Whole(forward) => forward.start(),
+            Forwarding::Begun(in_flight) => in_flight.start(),
+        });
         self.stage.into_iter().for_each(|work| handle.run_disk_work(work));
         in_flight
     }

@@ -6,11 +6,15 @@
 //!
 //! `write.rs` shows the steps of a write.
 
+pub(crate) mod cut_through;
+pub(crate) mod empty_stages;
 mod forward;
+mod gathered_sends;
 mod held_hops;
 pub(crate) mod inline_work;
 pub(crate) mod peer_data;
 pub(crate) mod peers;
+mod receive;
 mod write;
 
 use std::collections::HashMap;
@@ -19,7 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
-use catena_chain::{Action, CopyScope, Envelope, Event, Index, Message, Replica, Ticket};
+use catena_chain::{Action, CopyScope, Envelope, Event, Index, Lease, Message, Replica, Ticket};
 use catena_chunks::{Class, Error, PartialCopy, Pinned, Reservation};
 use catena_types::heartbeat::ReplicaNote;
 use catena_types::{
@@ -66,10 +70,8 @@ pub struct ReplicaHandle {
 }
 
 /// What the heartbeat thread and the replica pass to each other. Its lock is never held across I/O.
-#[derive(Default)]
 struct Mailbox {
-    chain: Arc<Chain>,
-    lease_until: Moment,
+    lease: Lease,
     notes: Vec<ReplicaNote>,
 }
 
@@ -85,43 +87,43 @@ struct ReplicaState {
 impl ReplicaHandle {
     pub fn new(target: Arc<Target>, id: ChainId, budget_bytes: usize) -> Arc<Self> {
         let state = ReplicaState { replica: Some(recover(&target, id)), ..ReplicaState::default() };
+        let mailbox = Mailbox { lease: Lease::new(target.id, target.opened), notes: Vec::new() };
         Arc::new(Self {
             target,
             id,
             budget: Budget::for_clients(budget_bytes),
             repair_lock: Mutex::default(),
             held_hops: HeldHops::default(),
-            mailbox: Mutex::default(),
+            mailbox: mailbox.into(),
             state: state.into(),
             is_busy: AtomicBool::new(false),
             is_discarding: AtomicBool::new(false),
         })
     }
 
-    /// The newest version that the manager has sent.
+    /// The version that the replica is at, or will be at its next step.
     pub fn chain(&self) -> Arc<Chain> {
-        self.mailbox.lock().chain.clone()
+        self.mailbox.lock().lease.chain().clone()
     }
 
-    /// Stores the chain in the mailbox if it is newer than the one there, and returns whether it was.
-    pub fn offer_chain(&self, chain: &Chain) -> bool {
-        let mut mailbox = self.mailbox.lock();
-        let is_newer = chain.version > mailbox.chain.version;
-        if is_newer {
-            mailbox.chain = chain.clone().into();
+    /// Changes the lease in the mailbox, and has the replica stepped if that brings a new version. It never waits for the
+    /// drive.
+    pub fn with_lease<T>(self: &Arc<Self>, change: impl FnOnce(&mut Lease, Moment) -> T) -> T {
+        let lease = &mut self.mailbox.lock().lease;
+        let before = lease.chain().version;
+        let result = change(lease, Moment::now());
+        if lease.chain().version > before {
             self.is_busy.store(true, Relaxed);
+            self.target.announce_new_chain(self.clone());
         }
-        is_newer
+        result
     }
 
-    /// Stores the lease in the mailbox. An earlier time than before shortens the lease.
-    pub fn offer_lease(&self, until: Moment) {
-        self.mailbox.lock().lease_until = until;
-    }
-
-    /// What the next heartbeat should tell the manager about this replica.
-    pub fn notes(&self) -> Vec<ReplicaNote> {
-        self.mailbox.lock().notes.clone()
+    /// Adds what the next heartbeat should tell the manager. Returns whether the chain has unreconciled replicas.
+    pub fn report(&self, notes: &mut Vec<ReplicaNote>) -> bool {
+        let mailbox = self.mailbox.lock();
+        notes.extend(&mailbox.notes);
+        !mailbox.lease.chain().unreconciled.is_empty()
     }
 
     /// Whether the replica has work in progress, and so needs ticks.
@@ -153,8 +155,12 @@ impl ReplicaHandle {
     }
 
     /// Starts a client's read, and returns the channel on which the answer will arrive.
-    pub fn submit_read(self: &Arc<Self>, chain_version: ChainVersion, chunk: ChunkId) -> Receiver<Answer> {
-        self.submit(&mut InlineWork::default(), |ticket| Event::Read { ticket, chain_version, chunk })
+    pub fn submit_read(self: &Arc<Self>, read: &catena_wire::storage::Read) -> Receiver<Answer> {
+        let (chain_version, chunk) = (read.route.version, read.chunk);
+        self.submit(&mut InlineWork::default(), |ticket| match read.is_settled {
+            false => Event::Read { ticket, chain_version, chunk },
+            true => Event::ReadSettled { ticket, chain_version, chunk },
+        })
     }
 
     /// Submits a client's request. If the drive has failed, the channel closes without an answer.
@@ -196,6 +202,7 @@ impl ReplicaHandle {
             self.target.check(self.target.drive.discard(self.id));
             self.state.lock().replica = Some(recover(&self.target, self.id));
             self.step(Event::Tick);
+            self.target.stay_awake();
         }
     }
 
@@ -204,7 +211,7 @@ impl ReplicaHandle {
         let mut state = self.state.lock();
         let (chain, until) = {
             let mailbox = self.mailbox.lock();
-            (mailbox.chain.clone(), mailbox.lease_until)
+            (mailbox.lease.chain().clone(), mailbox.lease.until())
         };
         // The lease and the chain were read together, so the lease is for this version of the chain.
         if state.replica.as_ref().is_some_and(|replica| replica.chain().version < chain.version) {
@@ -228,8 +235,13 @@ impl ReplicaHandle {
         if !only_the_lease {
             let mut mailbox = self.mailbox.lock();
             mailbox.notes = replica.notes();
-            self.is_busy
-                .store(!replica.is_idle() || replica.chain().version < mailbox.chain.version, Relaxed);
+            self.is_busy.store(
+                !replica.is_idle() || replica.chain().version < mailbox.lease.chain().version,
+                Relaxed,
+            );
+        }
+        if self.is_busy() {
+            self.target.stay_awake();
         }
         for action in actions {
             if let Some((ticket, answer)) =
@@ -258,6 +270,12 @@ impl ReplicaHandle {
                 return Some((ticket, serve.unwrap_or(Answer::Refused(Refusal::Unavailable))));
             }
             Action::Written { ticket, version } => return Some((ticket, Answer::Written(version))),
+            // Only a manager can replace a full member, so the writer must not give up while none answers.
+            Action::Refuse { ticket, refusal: Refusal::NoSpace }
+                if !self.mailbox.lock().lease.is_granted(Moment::now()) =>
+            {
+                return Some((ticket, Answer::Refused(Refusal::Unavailable)));
+            }
             Action::Refuse { ticket, refusal } => return Some((ticket, Answer::Refused(refusal))),
             Action::Send { to, envelope, payload } if payload.bytes().is_empty() => {
                 if matches!(envelope.message, Message::Query { .. }) {
@@ -278,6 +296,11 @@ impl ReplicaHandle {
             }
             Action::SendCopy { to, envelope, chunk, version, urgent } => {
                 self.send_copy(to.address, envelope, chunk, version, self.pin(chunk, version)?, urgent);
+            }
+            Action::Stage { chunk, state, patch, .. }
+                if patch == Patch::EMPTY && (state.deleted || chunk.is_fence()) =>
+            {
+                self.stage_empty(reserved.remove(0), chunk, state);
             }
             Action::Stage { chunk, state, patch, payload } => {
                 let class = inline_work.origin.class(patch.length);

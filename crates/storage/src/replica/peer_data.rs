@@ -2,7 +2,8 @@
 
 use catena_chain::Envelope;
 use catena_chunks::Class;
-use catena_types::{CheckKind, Payload};
+use catena_types::{CheckKind, ChunkId, Payload};
+use catena_wire::storage::Route;
 use catena_wire::{Peer, Role};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,7 @@ impl Origin {
 pub struct PeerData {
     pub envelope: Envelope,
     pub hop: u8,
+    /// Protocol version 10 lets such a copy wait for a gap between clients' requests.
     pub is_background: bool,
     pub origin: Origin,
     pub offset: u32,
@@ -47,9 +49,32 @@ impl PeerData {
         let (offset, length) = (payload.offset(), payload.bytes().len() as u32);
         Self { envelope, hop, is_background, origin: Origin::Client, offset, length, checksums, checks }
     }
+
+    pub fn route(&self) -> Route {
+        route_of(&self.envelope)
+    }
 }
 
-/// The reply to [`PeerData`]. It says that the bytes arrived, not that they are durable.
+pub fn route_of(envelope: &Envelope) -> Route {
+    Route { chain: envelope.chain, version: envelope.version, target: envelope.to }
+}
+
+/// The header of a write that is cut through. On a lane it follows `Request::PeerBytes`. Then come the
+/// bytes, and last the [`Envelope`] of their `Stage`.
+#[derive(Serialize, Deserialize)]
+pub struct PeerBytes {
+    pub route: Route,
+    pub hop: u8,
+    pub origin: Origin,
+    pub chunk: ChunkId,
+    pub offset: u32,
+    pub length: u32,
+    /// Before format level 5, in place of `checks`.
+    pub checksums: Vec<u32>,
+    pub checks: Vec<u64>,
+}
+
+/// The reply to [`PeerData`] or [`PeerBytes`]. It says that the bytes arrived, not that they are durable.
 #[derive(Serialize, Deserialize)]
 pub enum PeerAck {
     Received,

@@ -10,17 +10,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_chain::{CopyScope, Envelope, Event, Message};
+use catena_chain::{CopyScope, Envelope, Message};
 use catena_chunks::{Error, Pinned};
-use catena_types::{CHUNK_BYTES, ChainVersion, Checks, ChunkId, Payload, Version};
+use catena_types::{ChainVersion, ChunkId, Payload, Version};
 use catena_wire::{Caller, Endpoint, Handler, Lane, LanePool, Peer, Role, Service, ThreadPool};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::ReplicaHandle;
-use super::forward::{Forward, SendGuard, SendKey};
-use super::peer_data::{PeerAck, PeerData};
-use crate::budget::{self, COPY_HOP};
+use super::forward::{Forward, SendGuard, SendKey, Unsent};
+use super::peer_data::PeerData;
+use crate::budget::COPY_HOP;
 use crate::congestion::Congestion;
 use crate::link_permits::LinkPermit;
 use crate::retransmissions::Retransmissions;
@@ -30,13 +30,11 @@ use crate::target::repair::RepairedChunk;
 /// Each sender thread waits on one lane. With fewer threads than budgeted writes, the hops of a chain could deadlock.
 const SENDER_THREADS: usize = 8192;
 /// A send is abandoned after this long without progress. A slow send that makes progress is never abandoned.
-const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// How often a blocked sender checks for a new chain version, which ends the send and frees its memory.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The manager is told of a transfer that has taken this long, and for as long again after it was last seen waiting.
 const LATE_AFTER: Duration = Duration::from_millis(500);
-/// A successor's acknowledgement is usually one hop behind our own sync. It is not worth holding a lane for longer.
-const ACK_WAIT: Duration = Duration::from_millis(1);
 
 /// The control connection's service for protocol messages that carry no data. It has no calls.
 pub struct ChainService;
@@ -56,6 +54,9 @@ impl Handler<ChainService> for Server {
         if peer.role == Role::Server
             && let Some(handle) = self.find(envelope.to, envelope.chain, envelope.version)
         {
+            if envelope.message.is_for_lease() {
+                return handle.pass_to_lease(&envelope);
+            }
             handle.send_keepalive(&envelope);
             if let Some(envelope) = handle.try_step(envelope) {
                 handle.target.clone().post(handle, envelope);
@@ -104,13 +105,20 @@ impl Peers {
         }
     }
 
-    pub fn send_small(&self, to: SocketAddr, envelope: &Envelope) {
-        let caller = self.callers.lock().entry(to).or_insert_with(|| Caller::new(&self.endpoint, to)).clone();
-        caller.send(envelope);
+    pub fn caller(&self, to: SocketAddr) -> Caller<ChainService> {
+        self.callers.lock().entry(to).or_insert_with(|| Caller::new(&self.endpoint, to)).clone()
     }
 }
 
 impl ReplicaHandle {
+    fn pass_to_lease(self: &Arc<Self>, envelope: &Envelope) {
+        if !self.target.has_failed()
+            && let Some((to, answer)) = self.with_lease(|lease, now| lease.receive(envelope, now))
+        {
+            self.target.peers.send_small(to.address, &answer);
+        }
+    }
+
     /// A member reports a successor that does not answer its probes as partitioned. A slow disk or a busy processor
     /// must not look like a partition, so a probe gets a first answer here, before it waits in the target's input
     /// queue.
@@ -134,19 +142,17 @@ impl ReplicaHandle {
         pinned: Pinned,
         urgent: bool,
     ) {
-        // A chain with too few copies blocks clients' writes, so its repair does not yield to clients.
+        // A chain with too few copies blocks clients' writes, so its repair does not queue behind other chains'.
         let is_background = !urgent && self.chain().takes_writes();
         let workers =
             if is_background { &self.target.background_workers } else { &self.target.peers.senders };
         let Some(send_guard) = SendGuard::new(self, &envelope, version, is_background) else { return };
         workers.run(move || {
             let handle = send_guard.handle.clone();
-            let permit = is_background.then(|| handle.target.yield_to_clients());
             if handle.chain().version != envelope.version {
                 return;
             }
             let Some(payload) = handle.read_for_copy(&mut envelope, chunk, &pinned) else { return };
-            drop(permit);
             let peer_data =
                 PeerData::new(envelope, COPY_HOP, is_background, &payload, handle.target.drive.check_kind());
             Forward::send_copy(send_guard, to, peer_data, payload);
@@ -192,14 +198,14 @@ impl ReplicaHandle {
             }
         };
         headers(&mut lane)?;
-        self.finish_exchange(lane, payload.bytes(), version, permit)
+        self.finish_exchange(lane, Unsent::all_of(payload), version, permit)
     }
 
     /// Sends what is left of an exchange, and waits for the reply.
     pub fn finish_exchange<R: DeserializeOwned>(
         &self,
         mut lane: Lane,
-        mut bytes: &[u8],
+        mut unsent: Unsent,
         version: ChainVersion,
         permit: Option<LinkPermit<'_>>,
     ) -> io::Result<R> {
@@ -215,7 +221,7 @@ impl ReplicaHandle {
             }
             self.check_still_wanted(version, progress.1)
         };
-        while !lane.try_send(&mut bytes)? {
+        while !unsent.try_send(&mut lane)? {
             if !lane.writable_within(CHECK_INTERVAL) {
                 check(&mut lane)?;
             }
@@ -249,44 +255,4 @@ fn read_end_to_end(pinned: &Pinned, ranges: &[Range<u32>]) -> Result<Payload, Er
         bytes.extend_from_slice(&blocks.bytes()[(range.start - blocks.offset()) as usize..][..range.len()]);
     }
     Ok(Payload::checksummed(0, bytes.into()))
-}
-
-impl Server {
-    /// Any error closes the lane, and the sender's next probe finds the data message missing.
-    pub fn receive_peer_data(&self, lane: &mut Lane) -> io::Result<()> {
-        let PeerData { envelope, hop, is_background, origin, offset, length, checksums, checks } =
-            lane.receive()?;
-        let handle =
-            self.find(envelope.to, envelope.chain, envelope.version).filter(|_| length <= CHUNK_BYTES);
-        let handle = handle.ok_or(io::ErrorKind::NotFound)?;
-        let share = handle.target.shares.for_write(hop, origin.class(length));
-        let _admitted = self.admission.admit(share, &lane.peer()).ok_or(io::ErrorKind::ResourceBusy)?;
-        let budget = handle.target.budget(hop);
-        let charge = budget.take(length, origin, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
-        let held_hop = match &envelope.message {
-            Message::Stage(stage) => Some(handle.held_hops.hold(stage.state.version, hop)),
-            _ => None,
-        };
-        let payload = budget::receive(
-            lane,
-            (envelope.chunk_of_payload(), offset, length),
-            &Checks::from_fields(checksums, checks),
-            ((charge, held_hop), &[budget]),
-            &self.congestion,
-            || (),
-        )?
-        .map_err(io::Error::other)?;
-        if let Message::Stage(stage) = &envelope.message {
-            // The acknowledgement frees the lane for the next data message, so it waits until this thread is free too.
-            if let Some(in_flight) = handle.submit_stage(stage.chunk, stage.patch, envelope, payload, origin)
-            {
-                in_flight.finish_within(ACK_WAIT);
-            }
-        } else {
-            let _permit = is_background.then(|| handle.target.yield_to_clients());
-            handle.step(Event::Peer { envelope, payload });
-        }
-        lane.set_deadline(Instant::now() + STALL_TIMEOUT);
-        lane.send(&PeerAck::Received)
-    }
 }

@@ -18,6 +18,7 @@ use catena_chain::{Envelope, Event};
 use catena_chunks::Reservation;
 use catena_types::{ChainVersion, ChunkId, Patch, Payload, Refusal, Write};
 
+use super::cut_through::CutThrough;
 use super::forward::InFlight;
 use super::inline_work::InlineWork;
 use super::peer_data::Origin;
@@ -33,11 +34,11 @@ impl ReplicaHandle {
         write: Write,
         patch: Patch,
         payload: Payload,
-        origin: Origin,
+        arrival: (Origin, CutThrough),
     ) -> Result<(Receiver<Answer>, Option<InFlight>), Refusal> {
         let mut reservation = self.reserve_before_lock(write.chunk, patch);
         reservation.iter_mut().try_for_each(|reservation| self.gather_edges(write.chunk, reservation))?;
-        Ok(self.write(patch, origin, reservation, |inline_work| {
+        Ok(self.write(patch, arrival, reservation, |inline_work| {
             self.submit(inline_work, |ticket| Event::Write { ticket, chain_version, write, payload })
         }))
     }
@@ -50,10 +51,10 @@ impl ReplicaHandle {
         patch: Patch,
         envelope: Envelope,
         payload: Payload,
-        origin: Origin,
+        arrival: (Origin, CutThrough),
     ) -> Option<InFlight> {
         let reservation = self.reserve_before_lock(chunk, patch);
-        let ((), in_flight) = self.write(patch, origin, reservation, |inline_work| {
+        let ((), in_flight) = self.write(patch, arrival, reservation, |inline_work| {
             self.step_locked(&mut self.lock(), inline_work, Event::Peer { envelope, payload });
         });
         in_flight
@@ -63,11 +64,11 @@ impl ReplicaHandle {
     fn write<T>(
         self: &Arc<Self>,
         patch: Patch,
-        origin: Origin,
+        arrival: (Origin, CutThrough),
         reservation: Option<Reservation>,
         step_replica: impl FnOnce(&mut InlineWork) -> T,
     ) -> (T, Option<InFlight>) {
-        let mut inline_work = InlineWork::for_write(&self.target, patch, origin, reservation);
+        let mut inline_work = InlineWork::for_write(&self.target, patch, arrival, reservation);
         let result = step_replica(&mut inline_work);
         (result, inline_work.run_after_lock(self))
     }

@@ -2,12 +2,16 @@
 //! table. After a restart, the drive can then show a manager that the manager's store is empty or an old copy, and can
 //! help to rebuild a lost table. The drive records the cluster's format level too, so that an older release refuses it.
 //! It also records each volume's lineage, because the manager's record of that may be in the same etcd as the volume.
+//! Last, it records its [settled](Settling) age, which says what it may serve unproven after a power cut.
 
 use std::collections::BTreeMap;
 
 use catena_chunks::Drive;
 use catena_types::heartbeat::{Grant, Lineage, VolumeLineages};
-use catena_types::{Chain, ChainId, DriveAge, Era, FormatLevel, Operation, TargetId, Write};
+use catena_types::{
+    Chain, ChainId, DriveAge, Era, Feature, FormatLevel, Moment, Operation, SETTLING_TIME, Settling,
+    TargetId, Write,
+};
 use catena_wire::meta::VolumeId;
 use parking_lot::Mutex;
 
@@ -16,6 +20,7 @@ use crate::target::involves;
 /// One drive's lineage and chains. The heartbeat updates them in memory, and the maintenance thread saves them.
 pub struct LineageGuard {
     target: TargetId,
+    pub settled_at_open: DriveAge,
     latest: Mutex<Seen>,
     /// Held across disk I/O, so never by the heartbeat.
     recorded: Mutex<Option<Lineage>>,
@@ -32,6 +37,9 @@ struct Seen {
     are_volumes_recorded: bool,
     /// The drive has lost writes from before it recorded `volumes`, and has had no grant since.
     is_older_than_volumes: bool,
+    settling: Settling,
+    settled: DriveAge,
+    is_settled_recorded: bool,
     format_level: FormatLevel,
     recorded_format_level: FormatLevel,
 }
@@ -40,7 +48,7 @@ impl LineageGuard {
     pub fn new(drive: &Drive) -> Self {
         let lineage = drive.lineage();
         let chains = drive.chains().into_iter().map(|chain| (chain.id, chain)).collect();
-        let format_level = drive.format_level();
+        let (format_level, settled_at_open) = (drive.format_level(), drive.settled_age());
         let latest = Seen {
             lineage,
             chains,
@@ -49,11 +57,14 @@ impl LineageGuard {
             is_draining: drive.is_draining(),
             are_volumes_recorded: true,
             is_older_than_volumes: drive.is_older_than_its_volumes(),
+            settling: Settling::default(),
+            settled: settled_at_open.clone(),
+            is_settled_recorded: true,
             format_level,
             recorded_format_level: format_level,
         }
         .into();
-        Self { target: drive.id(), latest, recorded: lineage.into() }
+        Self { target: drive.id(), settled_at_open, latest, recorded: lineage.into() }
     }
 
     pub fn latest(&self) -> Option<Lineage> {
@@ -115,6 +126,16 @@ impl LineageGuard {
                 latest.are_chains_recorded = false;
             }
         }
+        let now = Moment::now();
+        if latest.format_level.allows(Feature::SettledFiles)
+            && (!grant.chains.is_empty() || latest.settling.is_due(now, SETTLING_TIME))
+        {
+            let age = DriveAge::of(self.target, &latest.volumes, latest.chains.values());
+            if let Some(settled) = latest.settling.observe(now, age, SETTLING_TIME) {
+                latest.is_settled_recorded &= settled == latest.settled;
+                latest.settled = settled;
+            }
+        }
     }
 
     /// Saves what has changed to the drive. After a failure, the next call tries again.
@@ -134,6 +155,18 @@ impl LineageGuard {
             }
         }
         self.record_volumes(drive);
+        self.record_settled_age(drive);
+    }
+
+    fn record_settled_age(&self, drive: &Drive) {
+        if std::mem::replace(&mut self.latest.lock().is_settled_recorded, true) {
+            return;
+        }
+        let settled = self.latest.lock().settled.clone();
+        if let Err(error) = drive.record_settled_age(&settled) {
+            self.latest.lock().is_settled_recorded = false;
+            tracing::debug!(%error, "cannot record the drive's settled age");
+        }
     }
 
     fn record_volumes(&self, drive: &Drive) {

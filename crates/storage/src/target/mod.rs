@@ -10,6 +10,7 @@ pub(crate) mod orphans;
 mod positions;
 pub(crate) mod probe;
 pub(crate) mod repair;
+mod rest;
 mod traffic;
 
 use std::collections::{BTreeSet, HashMap};
@@ -18,10 +19,11 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use catena_chain::{Envelope, Event, TICK};
+use catena_chain::{Envelope, Event, Message, Renewal};
 use catena_chunks::{Class, Drive, Error};
 use catena_types::heartbeat::{FileSystem, Grant, TargetReport, low_space_bytes, reserve_bytes};
 use catena_types::{Chain, ChainId, ChunkId, Moment, Payload, TargetId, Version};
+use catena_wire::storage::MAX_TOGETHER;
 use catena_wire::{ThreadPool, spawn_at_default_priority};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Semaphore;
@@ -33,9 +35,11 @@ use self::maintenance::Tombstones;
 use self::meter::Meter;
 use self::orphans::DamagedOrphans;
 use self::positions::Positions;
+use self::rest::Rest;
 use crate::admission::Shares;
 use crate::budget::Budget;
 use crate::replica::ReplicaHandle;
+use crate::replica::empty_stages::EmptyStages;
 use crate::replica::inline_work;
 use crate::replica::peers::Peers;
 
@@ -43,6 +47,8 @@ const MAX_QUEUED_INPUTS: usize = 16_384;
 const INPUTS_BETWEEN_TICKS: usize = 1024;
 /// More than a drive writes between two measurements of its space.
 const MAX_BYTES_PER_TICK: u64 = 512 << 20;
+/// With less to spare, something else on the file system could fill it between two ticks of a resting target.
+const MIN_BYTES_TO_REST: u64 = 4 << 30;
 /// A target whose thread has not ticked for this long counts as hung.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 const DISK_THREADS: usize = 64;
@@ -54,6 +60,14 @@ const MAX_YIELD: Duration = Duration::from_millis(200);
 enum Input {
     Message(Arc<ReplicaHandle>, Box<Envelope>),
     NewChain(Arc<ReplicaHandle>),
+    Wake,
+}
+
+impl Input {
+    fn chain_of_deletion(&self) -> Option<ChainId> {
+        let Self::Message(_, envelope) = self else { return None };
+        matches!(&envelope.message, Message::Stage(stage) if stage.state.deleted).then_some(envelope.chain)
+    }
 }
 
 /// One open drive: its replicas, and the threads, memory budgets and statistics that they share.
@@ -62,6 +76,7 @@ pub struct Target {
     pub drive: Drive,
     /// Higher than that of any target that this process has started before.
     open_sequence: u32,
+    pub opened: Moment,
     /// See [`TargetReport::was_granted`].
     was_granted: AtomicBool,
     pub peers: Arc<Peers>,
@@ -74,6 +89,7 @@ pub struct Target {
     /// Held by the reader that is sending a hot chunk's bytes.
     pub hot_read_lock: parking_lot::FairMutex<()>,
     pub tombstones: Tombstones,
+    pub empty_stages: EmptyStages,
     pub lineage_guard: LineageGuard,
     pub positions: Positions,
     /// The index has sectors that cannot be repaired. The drive keeps serving from its caches until the manager allows
@@ -90,6 +106,7 @@ pub struct Target {
     replicas: RwLock<HashMap<ChainId, Arc<ReplicaHandle>>>,
     inputs: SyncSender<Input>,
     last_tick: Mutex<Instant>,
+    rest: Rest,
     /// The capacity and the free bytes at the last tick. Asking a hung drive's file system could block the heartbeat.
     space: Mutex<(u64, u64)>,
     file_system: Mutex<Option<FileSystem>>,
@@ -143,6 +160,7 @@ impl Target {
             has_lost_index_sectors: drive.is_salvaged().into(),
             drive,
             open_sequence,
+            opened: Moment::now(),
             was_granted: AtomicBool::new(false),
             peers,
             meter: Meter::default(),
@@ -150,6 +168,7 @@ impl Target {
             shares: Shares::default(),
             hot_read_lock: ().into(),
             tombstones: Tombstones::default(),
+            empty_stages: EmptyStages::default(),
             disk_workers: Class::ALL.map(|_| ThreadPool::at_default_priority("disk", DISK_THREADS)),
             inline_work_permits: Semaphore::new(inline_work::THREADS_FOR_EACH_DRIVE).into(),
             background_workers: ThreadPool::at_default_priority("background", COPY_THREADS),
@@ -158,6 +177,7 @@ impl Target {
             replicas: RwLock::default(),
             inputs,
             last_tick: Instant::now().into(),
+            rest: Rest::default(),
             background_lock: Mutex::default(),
             refused_chains: Mutex::default(),
             failure: OnceLock::new(),
@@ -186,8 +206,20 @@ impl Target {
         let _ = self.inputs.try_send(Input::Message(handle, envelope.into()));
     }
 
+    /// Has the target's thread pass a new chain version to the replica.
+    pub fn announce_new_chain(&self, handle: Arc<ReplicaHandle>) {
+        let _ = self.inputs.try_send(Input::NewChain(handle));
+    }
+
+    /// Makes the target tick at its full rate for a while.
+    pub fn stay_awake(&self) {
+        if self.rest.interrupt() {
+            let _ = self.inputs.try_send(Input::Wake);
+        }
+    }
+
     /// Passes a grant's chains, leases and discard orders to the replicas. It never waits for the drive.
-    pub fn apply(self: &Arc<Self>, grant: &Grant, lease_until: Moment) {
+    pub fn apply(self: &Arc<Self>, grant: &Grant, asked: Moment) {
         // The manager does not wait to admit a drive that has failed.
         self.was_granted.fetch_or(!self.has_failed(), Relaxed);
         self.lineage_guard.observe(grant);
@@ -195,13 +227,13 @@ impl Target {
         for chain in &grant.chains {
             let handle =
                 if involves(chain, self.id) { self.replica_or_new(chain.id) } else { self.replica(chain.id) };
-            if let Some(handle) = handle.filter(|handle| handle.offer_chain(chain)) {
-                let _ = self.inputs.try_send(Input::NewChain(handle));
-            }
+            handle.inspect(|handle| handle.with_lease(|lease, now| lease.hear(chain, now)));
         }
+        let renewal = Renewal::of(grant, asked);
         for (&chain, handle) in self.replicas.read().iter() {
-            let is_withheld = grant.withheld.contains(&(self.id, chain));
-            handle.offer_lease(if is_withheld { Moment::ZERO } else { lease_until });
+            let renewal =
+                if grant.withheld.contains(&(self.id, chain)) { Renewal::WITHHELD } else { renewal };
+            handle.with_lease(|lease, now| lease.renew(renewal, now));
         }
         for &(_, chain) in grant.discard.iter().filter(|(target, _)| *target == self.id) {
             self.replica_or_new(chain).inspect(ReplicaHandle::discard_soon);
@@ -210,12 +242,11 @@ impl Target {
 
     pub fn report(&self, drive_number: u16, with_inventory: bool, with_chains: bool) -> TargetReport {
         let (capacity_bytes, free_bytes) = *self.space.lock();
-        let replicas = self.replicas();
-        let notes = replicas.iter().flat_map(|handle| handle.notes()).collect();
+        let (mut notes, mut is_reconciling) = (Vec::new(), false);
+        self.replicas.read().values().for_each(|handle| is_reconciling |= handle.report(&mut notes));
         let hot_files = with_inventory.then(|| self.meter.take_hot_files());
         let volume_bytes = with_inventory.then(|| self.volume_bytes_as_head());
-        let with_inventory =
-            with_inventory || replicas.iter().any(|handle| !handle.chain().unreconciled.is_empty());
+        let with_inventory = with_inventory || is_reconciling;
         TargetReport {
             id: self.id,
             drive_number,
@@ -249,6 +280,9 @@ impl Target {
             is_draining: self.lineage_guard.is_draining().filter(|_| with_chains),
             was_granted: Some(self.was_granted.load(Relaxed)),
             age: (with_chains || !self.was_granted.load(Relaxed)).then(|| self.lineage_guard.age()),
+            had_bare_crcs: self.drive.had_bare_crcs(),
+            settled_age: (with_chains || !self.was_granted.load(Relaxed))
+                .then(|| self.lineage_guard.settled_at_open.clone()),
         }
     }
 
@@ -276,6 +310,7 @@ impl Target {
         self.is_damaged.fetch_or(self.drive.is_damaged(), Relaxed);
         if self.failure.set(reason.clone()).is_ok() {
             tracing::error!(target = %self.id, %reason, "the drive has stopped");
+            self.stay_awake();
         }
     }
 
@@ -295,7 +330,7 @@ impl Target {
         self.is_damaged.load(Relaxed)
     }
 
-    /// While clients are active, background I/O goes one at a time, in the gaps between their requests.
+    /// While clients are active, chunks are verified one at a time, in the gaps between their requests.
     /// Hold the result until that I/O has been issued.
     pub fn yield_to_clients(&self) -> Option<MutexGuard<'_, ()>> {
         let permit = self.meter.has_active_clients().then(|| self.background_lock.lock())?;
@@ -328,6 +363,9 @@ impl Target {
         if free_bytes >= low_space_bytes(capacity_bytes) {
             self.refused_chains.lock().clear();
         }
+        if free_bytes < low_space_bytes(capacity_bytes) + MIN_BYTES_TO_REST {
+            self.stay_awake();
+        }
     }
 
     fn process_inputs(&self, queue: &Receiver<Input>) {
@@ -335,13 +373,24 @@ impl Target {
         while !self.has_failed() {
             let first = queue.recv_timeout(tick_at.saturating_duration_since(Instant::now()));
             // Ticks measure a neighbour's silence, so the messages that are already queued are handled first.
-            for input in first.into_iter().chain(queue.try_iter()).take(INPUTS_BETWEEN_TICKS) {
-                match input {
-                    Input::Message(handle, envelope) => {
-                        handle.step(Event::Peer { envelope: *envelope, payload: Payload::default() })
-                    }
-                    Input::NewChain(handle) => handle.step(Event::Tick),
+            let mut inputs = first.into_iter().chain(queue.try_iter()).take(INPUTS_BETWEEN_TICKS).peekable();
+            let mut handle_input = |input| match input {
+                Input::Message(handle, envelope) => {
+                    handle.step(Event::Peer { envelope: *envelope, payload: Payload::default() })
                 }
+                Input::NewChain(handle) => handle.step(Event::Tick),
+                Input::Wake => tick_at = Instant::now(),
+            };
+            while let Some(first) = inputs.next() {
+                let Some(chain) = first.chain_of_deletion() else {
+                    handle_input(first);
+                    continue;
+                };
+                let more =
+                    std::iter::from_fn(|| inputs.next_if(|next| next.chain_of_deletion() == Some(chain)));
+                self.peers.gathering(|| {
+                    [first].into_iter().chain(more).take(MAX_TOGETHER).for_each(&mut handle_input)
+                });
             }
             if Instant::now() >= tick_at {
                 self.replicas()
@@ -351,7 +400,7 @@ impl Target {
                 self.drive.failure().into_iter().for_each(|reason| self.fail(reason));
                 self.measure_space();
                 *self.last_tick.lock() = Instant::now();
-                tick_at = Instant::now() + TICK;
+                tick_at = Instant::now() + self.rest.tick();
             }
         }
         // The handles and their target refer to each other. Break the cycle, so that the drive is closed.

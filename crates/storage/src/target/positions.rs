@@ -2,13 +2,16 @@
 //!
 //! Each of a volume's recent terms has a position of its own. A leader on an old copy of its store therefore cannot erase
 //! the proof of that, however far it has come.
+//!
+//! With `Feature::NextGroups`, most positions come with the [`NextGroup`], of which only the newest leader's latest is kept, until a position shows
+//! that the store has confirmed it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catena_chunks::Drive;
-use catena_types::heartbeat::TermPosition;
-use catena_types::{Moment, Refusal, TargetId};
+use catena_types::heartbeat::{NextGroup, TermPosition};
+use catena_types::{Feature, Moment, Refusal, TargetId};
 use catena_wire::storage::{self, ABSENCE_HOLDS_FOR, ABSENT_AFTER, Response};
 use parking_lot::Mutex;
 
@@ -25,6 +28,8 @@ const REFUSED: Response = Response::Refused(Refusal::Unavailable);
 pub struct Positions {
     /// For each volume, the oldest term first. All are durable.
     latest: Mutex<BTreeMap<u16, Vec<TermPosition>>>,
+    /// Each volume's latest group, with its slot on the drive.
+    next_groups: Mutex<BTreeMap<u16, (NextGroup, bool)>>,
     /// Held across disk I/O, so a hung drive keeps only one thread.
     writing: Mutex<()>,
     attendance: Mutex<Attendance>,
@@ -66,7 +71,18 @@ impl Attendance {
 
 impl Positions {
     pub fn load(drive: &Drive) -> Self {
-        Self { latest: drive.positions().into(), writing: Mutex::default(), attendance: Mutex::default() }
+        let (mut latest, mut next_groups) = (drive.positions(), BTreeMap::new());
+        for (&volume, terms) in &mut latest {
+            let lineage_id = terms.last().map(|it| it.lineage.lineage_id);
+            let stored =
+                [false, true].into_iter().filter_map(|slot| Some((drive.next_group(volume, slot)?, slot)));
+            let newest = stored
+                .inspect(|(group, _)| advance(terms, group.after))
+                .max_by_key(|(group, _)| (Some(group.after.lineage.lineage_id) == lineage_id, rank(group)));
+            next_groups.extend(newest.map(|newest| (volume, newest)));
+        }
+        let (writing, attendance) = Default::default();
+        Self { latest: latest.into(), next_groups: next_groups.into(), writing, attendance }
     }
 
     /// The manager has answered the heartbeat that was sent at `asked`.
@@ -94,11 +110,60 @@ impl Positions {
         terms.drain(..terms.len().saturating_sub(Drive::MAX_POSITIONS));
         let outcome =
             drive.record_positions(volume, &terms).map(|()| self.latest.lock().insert(volume, terms));
+        let is_passed = |(NextGroup { after, .. }, _): &(NextGroup, bool)| {
+            after.term_id == position.term_id && after.lineage.revision < position.lineage.revision
+        };
+        if outcome.is_ok() && self.next_groups.lock().get(&volume).is_some_and(is_passed) {
+            self.next_groups.lock().remove(&volume);
+            let _ = drive.drop_next_groups(volume);
+        }
         outcome.inspect_err(|error| tracing::debug!(%error, "cannot record a volume's position")).is_ok()
+    }
+
+    /// Returns whether the group is durable. A deposed leader's must not take the place of its successor's.
+    fn record_next_group(&self, drive: &Drive, volume: u16, group: NextGroup) -> bool {
+        let Some(_writing) = self.writing.try_lock_for(PATIENCE) else { return false };
+        let kept = self.next_groups.lock().get(&volume).cloned();
+        let is_newest = kept.as_ref().is_none_or(|(kept, _)| {
+            kept.after.lineage.lineage_id != group.after.lineage.lineage_id || rank(kept) < rank(&group)
+        });
+        let slot = kept.is_some_and(|(_, slot)| !slot);
+        let is_durable = is_newest
+            && drive.format_level().allows(Feature::NextGroups)
+            && group.batch.len() <= NextGroup::MAX_BYTES
+            && self.of(volume).iter().any(|it| it.term_id == group.after.term_id)
+            && drive.record_next_group(volume, slot, &group).is_ok();
+        if is_durable {
+            advance(self.latest.lock().entry(volume).or_default(), group.after);
+            self.next_groups.lock().insert(volume, (group, slot));
+        }
+        is_durable
+    }
+
+    fn answer(&self, volume: u16, next_group: Option<NextGroup>) -> Response {
+        let is_complete = self.attendance.lock().has_missed_nothing(volume, Moment::now());
+        Response::Positions(storage::Positions { terms: self.of(volume), is_complete, next_group })
+    }
+}
+
+fn rank(group: &NextGroup) -> (u64, u64) {
+    (group.term, group.after.lineage.revision)
+}
+
+fn advance(terms: &mut [TermPosition], to: TermPosition) {
+    for position in terms.iter_mut().filter(|it| it.term_id == to.term_id) {
+        position.lineage.revision = position.lineage.revision.max(to.lineage.revision);
     }
 }
 
 impl Server {
+    /// Answers [`storage::Request::RecordNextGroup`].
+    pub fn record_next_group(&self, volume: u16, target: TargetId, group: NextGroup) -> Response {
+        self.target(target)
+            .filter(|it| !it.has_failed() && it.positions.record_next_group(&it.drive, volume, group))
+            .map_or(REFUSED, |it| it.positions.answer(volume, None))
+    }
+
     /// Answers [`storage::Request::RecordPosition`].
     pub fn record_position(
         &self,
@@ -126,15 +191,15 @@ impl Server {
     /// Answers [`storage::Request::DrivePositions`].
     pub fn drive_positions(&self, volume: u16, target: TargetId) -> Response {
         let Some(target) = self.target(target) else { return REFUSED };
-        let is_complete = target.positions.attendance.lock().has_missed_nothing(volume, Moment::now());
-        Response::Positions(storage::Positions { terms: target.positions.of(volume), is_complete })
+        let next_group = target.positions.next_groups.lock().get(&volume).map(|(group, _)| group.clone());
+        target.positions.answer(volume, next_group)
     }
 
     /// Answers [`storage::Request::Positions`].
     pub fn positions(&self, volume: u16) -> Response {
         let is_complete = self.bays.unusable().is_empty();
         let terms = self.targets().flat_map(|(_, target)| target.positions.of(volume)).collect();
-        Response::Positions(storage::Positions { terms, is_complete })
+        Response::Positions(storage::Positions { terms, is_complete, next_group: None })
     }
 }
 

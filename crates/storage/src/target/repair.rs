@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 
 use catena_chunks::{Error, PartialCopy, Pinned, Reservation};
 use catena_types::{
-    BLOCK_BYTES, Buffer, Chain, CheckKind, ChunkId, Holder, Member, Payload, Refusal, Standing, Version,
+    BLOCK_BYTES, Buffer, Chain, CheckKind, ChunkId, ChunkState, Holder, Member, Payload, Refusal, Standing,
+    Version,
 };
 use catena_wire::storage::{Data, Read, Request, Response, Route};
 
@@ -83,6 +84,8 @@ impl<'a> Reassembly<'a> {
     /// Takes what is missing and intact from another drive's bytes. A block of another version will do if it is the same.
     fn fill(&mut self, chunk: ChunkId, mut data: Data, theirs: &[u8]) {
         let (state, their_checks, offset) = (self.own.state(), data.take_checks(), data.offset as usize);
+        let other =
+            ChunkState { version: data.version, overwrites: data.overwrites, ..ChunkState::default() };
         self.missing.retain(|block| {
             let Some(found) = theirs.get(block.start - offset..block.end - offset) else { return true };
             let (range, number) = (block.start as u32..block.end as u32, block.start as u32 / BLOCK_BYTES);
@@ -90,8 +93,7 @@ impl<'a> Reassembly<'a> {
                 // This drive's own check may be one that nothing matches.
                 their_checks.get(chunk, data.offset / BLOCK_BYTES, number)
             } else {
-                Some(self.own.check(number))
-                    .filter(|own| state.may_take_block_of(data.version, &range, own.kind()))
+                Some(self.own.check(number)).filter(|&own| state.may_take_block_of(&other, &range, own))
             };
             let is_intact = wanted.is_some_and(|check| check.matches(found));
             if is_intact {
@@ -213,8 +215,16 @@ impl ReplicaHandle {
         let lanes = &self.target.peers.lanes;
         let mut lane = lanes.get(holder.address, Instant::now() + FETCH_TIMEOUT)?;
         let route = Route { chain: chain.id, version: chain.version, target: holder.target };
-        let read =
-            Read { route, chunk, offset, length, cached_version: wanted, verify: false, is_hot: false };
+        let read = Read {
+            route,
+            chunk,
+            offset,
+            length,
+            cached_version: wanted,
+            verify: false,
+            is_hot: false,
+            is_settled: false,
+        };
         lane.send(&Request::ReadStored(read))?;
         let data = match lane.receive()? {
             Response::Data(data)
@@ -258,7 +268,8 @@ impl Target {
         let (offset, length) = read.span(pinned.length());
         let (version, chunk_length, range) =
             (pinned.state().version, pinned.length(), offset..offset + length);
-        let data = Data { version, chunk_length, offset, length, ..Data::default() };
+        let overwrites = pinned.state().overwrites.clone();
+        let data = Data { version, chunk_length, offset, length, overwrites, ..Data::default() };
         Ok((data.with_checks(pinned.checks(range.clone())), pinned.read_intact(range).0))
     }
 }

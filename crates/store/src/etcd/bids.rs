@@ -53,7 +53,11 @@ impl Role {
                 let nomination = [holder.term(), successor.0].map(u64::to_be_bytes).concat();
                 return self.put_while_led_by(&holder, &self.nominee_key, &nomination).await;
             }
+            let slept_at = Moment::now();
             tokio::time::sleep(READ_INTERVAL).await;
+            if Moment::now() - slept_at >= 2 * READ_INTERVAL || catena_wire::has_backlog() {
+                self.bid_tracker.lock().note_overload(Moment::now());
+            }
         }
     }
 

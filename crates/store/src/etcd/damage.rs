@@ -4,8 +4,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use catena_wire::conditions::{self, Health};
+use tokio::task::JoinSet;
 
 use super::Role;
+use super::client::Compacted;
 use super::messages::{Range, RangeAnswer};
 use crate::checksum;
 
@@ -15,22 +17,33 @@ const TIME_LIMIT: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Role {
-    /// Replaces an answer that has a damaged value with another member's, if one has an intact answer.
-    pub(super) async fn mend(self: &Arc<Self>, range: &Range, mut answer: RangeAnswer) -> RangeAnswer {
+    /// Replaces an answer that has a damaged value with another member's, if one has an intact answer. Fails if a member
+    /// that may have one has compacted the revision meanwhile.
+    pub(super) async fn mend(
+        self: &Arc<Self>,
+        range: &Range,
+        answer: RangeAnswer,
+    ) -> Result<RangeAnswer, Compacted> {
         if self.first_damaged(&answer).is_none() {
-            return answer;
+            return Ok(answer);
         }
-        for member in 0..self.client.urls().len() {
-            let Ok(own) = self.client.read_from(member, range.clone(), TIME_LIMIT).await else { continue };
-            match self.first_damaged(&own) {
-                None => answer = own,
-                Some(key) if self.damaged_members.lock().insert(member) => {
+        // All at once, because silent members would otherwise use up the few seconds for which the revision is kept.
+        let reads = JoinSet::from_iter((0..self.client.urls().len()).map(|member| {
+            let (client, range) = (self.client.clone(), range.clone());
+            async move { (member, client.read_from(member, range, TIME_LIMIT).await) }
+        }));
+        let (mut intact, mut is_compacted) = (None, false);
+        for (member, outcome) in reads.join_all().await {
+            match outcome.as_ref().map(|own| self.first_damaged(own)) {
+                Ok(None) => intact = outcome.ok(),
+                Ok(Some(key)) if self.damaged_members.lock().insert(member) => {
                     tokio::spawn(report_while_damaged(Arc::downgrade(self), member, Range::of(key)));
                 }
-                Some(_) => {}
+                Ok(Some(_)) => {}
+                Err(status) => is_compacted |= status.message().contains("has been compacted"),
             }
         }
-        answer
+        intact.or((!is_compacted).then_some(answer)).ok_or(Compacted)
     }
 
     fn first_damaged<'a>(&self, answer: &'a RangeAnswer) -> Option<&'a [u8]> {

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use super::client::Compacted;
 use super::messages::{self, Range, RangeAnswer};
 use super::{Role, TIMEOUT, TIMEOUT_PER_KEY};
 use crate::{Entry, Expired, key_after, prefix_end};
@@ -26,6 +25,11 @@ impl Scan {
         Self { role, rest }
     }
 
+    #[cfg(test)]
+    pub fn pin_to(&mut self, revision: i64) {
+        self.rest.iter_mut().for_each(|rest| rest.revision = revision);
+    }
+
     /// For the next page only.
     pub fn limit_page(&mut self, keys: usize) {
         self.rest.iter_mut().for_each(|rest| rest.limit = keys as i64);
@@ -34,7 +38,6 @@ impl Scan {
     pub async fn next_page(&mut self) -> Result<Vec<Entry>, Expired> {
         let Some(rest) = &mut self.rest else { return Ok(Vec::new()) };
         let answer = read_page(&self.role, rest).await?;
-        let answer = self.role.mend(rest, answer).await;
         match answer.entries.last().filter(|_| answer.more) {
             Some(last) => {
                 let bytes: usize =
@@ -51,18 +54,18 @@ impl Scan {
     }
 }
 
-async fn read_page(role: &Role, range: &mut Range) -> Result<RangeAnswer, Expired> {
+async fn read_page(role: &Arc<Role>, range: &mut Range) -> Result<RangeAnswer, Expired> {
     let time_limit = TIMEOUT + TIMEOUT_PER_KEY * range.limit as u32;
     loop {
-        match role.client.call::<_, RangeAnswer>(messages::RANGE, range, time_limit).await {
-            Ok(answer) => {
-                if range.revision == 0 {
-                    range.revision = answer.header.revision;
-                }
+        if let Ok(answer) = role.client.call::<_, RangeAnswer>(messages::RANGE, range, time_limit).await {
+            if range.revision == 0 {
+                range.revision = answer.header.revision;
+            }
+            if let Ok(answer) = role.mend(range, answer).await {
                 return Ok(answer);
             }
-            Err(Compacted) => range.revision = equivalent_revision(role, range.revision).await?,
         }
+        range.revision = equivalent_revision(role, range.revision).await?;
     }
 }
 
@@ -70,5 +73,6 @@ async fn read_page(role: &Role, range: &mut Range) -> Result<RangeAnswer, Expire
 async fn equivalent_revision(role: &Role, revision: i64) -> Result<i64, Expired> {
     let answer = role.read_newest(&Range::of(&role.serial_key), TIMEOUT).await;
     let unchanged = answer.entries.iter().all(|serial| serial.mod_revision <= revision);
-    if unchanged { Ok(answer.header.revision) } else { Err(Expired) }
+    // etcd refuses a future revision as it refuses a compacted one. A store that has gone back has other keys.
+    if unchanged && answer.header.revision >= revision { Ok(answer.header.revision) } else { Err(Expired) }
 }

@@ -228,6 +228,16 @@ async fn history_is_compacted_and_a_scan_of_unchanged_keys_survives_it() {
     assert_eq!(overtaken.next_page().await, Err(Expired));
 }
 
+#[tokio::test]
+async fn a_scan_does_not_go_on_in_a_store_that_has_gone_back() {
+    let etcd = Etcd::start(1);
+    let leader = timed("election", etcd.store().role("meta").campaign("")).await;
+    leader.commit(put("key", "old")).await.unwrap();
+    let mut scan = scan::Scan::new(etcd.raw_role("meta"), b"", None);
+    scan.pin_to(1 << 40);
+    assert_eq!(timed("page", scan.next_page()).await, Err(Expired));
+}
+
 /// With the packaged settings, and users as the guide makes them.
 #[tokio::test]
 async fn etcd_admits_only_our_user_and_a_replaced_certificate_is_taken_up() {

@@ -1,5 +1,6 @@
 //! Keeps etcd's history short, and makes known whatever would let etcd fill up or has made it stop.
 
+use std::collections::BTreeSet;
 use std::sync::Weak;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tonic::{Code, Status};
 use super::Role;
 use super::client::{Client, GRANT_ROOT, RECOVER_SPACE, is_denial};
 use super::members::RAFT_TERM_KEY;
-use super::messages::{self, AlarmList, Compact, Range, StatusAnswer};
+use super::messages::{self, AlarmList, Compact, MemberList, Range, StatusAnswer};
 
 /// Begins the name of each condition that concerns etcd.
 pub const ETCD_CONDITIONS: &str = "etcd_";
@@ -20,6 +21,7 @@ pub const ETCD_ALARM: &str = "etcd_alarm";
 const UNCOMPACTED: &str = "etcd_uncompacted";
 const SIZE_UNKNOWN: &str = "etcd_size_unknown";
 const MEMBER_DOWN: &str = "etcd_member_down";
+const MEMBER_UNLISTED: &str = "etcd_member_unlisted";
 
 /// How long a replaced value is kept at least, for scans that are under way. A busy volume writes
 /// gigabytes in a minute, and history counts against etcd's quota.
@@ -106,12 +108,18 @@ pub async fn watch(role: Weak<Role>) {
 pub async fn watch_members(role: Weak<Role>) {
     let Some(client) = role.upgrade().map(|role| Client::new(&role.cluster)) else { return };
     let mut failures = vec![0_u32; client.urls().len()];
-    while role.strong_count() > 0 {
+    let mut heard = BTreeSet::new();
+    for round in (1_u32..).take_while(|_| role.strong_count() > 0) {
         sleep(PROBE_INTERVAL).await;
         for (member, failures) in failures.iter_mut().enumerate() {
             // Only a member that reaches etcd's leader answers a read.
             let answer = client.read_from(member, Range::of(RAFT_TERM_KEY), PROBE_TIME_LIMIT).await;
             *failures = if answer.is_ok() { 0 } else { failures.saturating_add(1) };
+            heard.extend(answer.map(|answer| answer.header.member_id));
+        }
+        // A listed member that is silent cannot be told from one that is not listed.
+        if round % MAX_FAILED_PROBES == 0 && failures.iter().all(|&count| count == 0) {
+            report_unlisted(&client, &heard).await;
         }
         let silent = client.urls().into_iter().zip(&failures).filter(|&(_, &it)| it >= MAX_FAILED_PROBES);
         match Vec::from_iter(silent.map(|(url, _)| url)).join(", ").as_str() {
@@ -123,6 +131,25 @@ pub async fn watch_members(role: Weak<Role>) {
                 );
                 conditions::raise(MEMBER_DOWN, Health::Warning, text);
             }
+        }
+    }
+}
+
+/// No server would notice the death of a member that `--store` omits, nor could it turn to that member.
+async fn report_unlisted(client: &Client, heard: &BTreeSet<u64>) {
+    let list =
+        client.exchange::<MemberList>(client.preferred(), messages::MEMBER_LIST, (), PROBE_TIME_LIMIT).await;
+    let Ok(list) = list else { return };
+    let unlisted =
+        list.members.iter().filter(|member| !member.name.is_empty() && !heard.contains(&member.id));
+    match Vec::from_iter(unlisted.map(|member| format!("{:?}", member.name))).join(", ").as_str() {
+        "" => conditions::clear(MEMBER_UNLISTED),
+        names => {
+            let text = format!(
+                "`store` does not list these members of etcd, so their failure would go unnoticed: {names}; add their \
+                 addresses, and restart this server"
+            );
+            conditions::raise(MEMBER_UNLISTED, Health::Warning, text);
         }
     }
 }

@@ -51,6 +51,10 @@ pub fn raised() -> Vec<Condition> {
 
 /// Reports to whichever of `managers` leads. Sends nothing while all is well.
 pub async fn report_for_ever(node: String, managers: &LeaderClient<Manager>) -> Infallible {
+    // Conditions belong to the process, which simulated nodes share.
+    if catena_os::simulation::scheduler().is_some() {
+        return std::future::pending().await;
+    }
     let mut had_any = false;
     loop {
         tokio::time::sleep(REPORT_INTERVAL).await;

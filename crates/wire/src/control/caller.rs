@@ -23,7 +23,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::frame::{Frame, FrameHeader, Kind, Outbox, OutboxWriter};
-use super::{MAX_CALLS, Service};
+use super::{MAX_CALLS, Service, simulated};
 use crate::coarse_timer::{TICK, sleep_roughly};
 use crate::encoding::{DecodeError, decode};
 use crate::endpoint::tune_for_control;
@@ -82,6 +82,9 @@ impl<S: Service> Caller<S> {
         limit: Duration,
     ) -> Result<S::Response, Error> {
         let address = self.address();
+        if let Some(network) = simulated::network() {
+            return simulated::call::<S>(network, address, request, limit).await;
+        }
         let exchange = async {
             let connection = self.responsive_connection().await?;
             let servers_version = connection.protocol_version().await?;
@@ -102,17 +105,23 @@ impl<S: Service> Caller<S> {
     /// The server's protocol version, once connected. The server may be replaced before the next call, so use
     /// [`Self::call_if_at_least`] where correctness depends on the version.
     pub async fn protocol_version(&self) -> Result<u16, Error> {
+        if let Some(network) = simulated::network() {
+            return network.connect(self.address()).await.map(|()| crate::PROTOCOL_VERSION);
+        }
         self.connection().protocol_version().await
     }
 
     /// Waits until a request would be sent at once, and fails where [`Self::call`] would fail without sending one.
     pub async fn ready(&self) -> Result<(), Error> {
+        if let Some(network) = simulated::network() {
+            return network.connect(self.address()).await;
+        }
         self.responsive_connection().await?.protocol_version().await.map(drop)
     }
 
     /// [`Self::call`] for plain threads. It must not be used in an asynchronous task.
     pub fn call_blocking(&self, request: &S::Request, limit: Duration) -> Result<S::Response, Error> {
-        runtime().block_on(self.call(request, limit))
+        crate::task::block_on(self.call(request, limit))
     }
 
     /// Queues a message from any thread, without blocking; false if it was dropped for lack of room.
@@ -120,27 +129,40 @@ impl<S: Service> Caller<S> {
     /// Messages arrive at most once, and in order while one connection lasts. When it fails, those on
     /// their way may be lost, or arrive after later ones.
     pub fn send(&self, message: &S::Message) -> bool {
-        let Ok(frame) = Frame::new(Kind::Message, 0, message).within(S::MAX_FRAME_BYTES) else {
-            return false;
-        };
+        self.send_all(std::iter::once(message))
+    }
+
+    /// As [`Self::send`] for each message, with one system call for all.
+    pub fn send_all<'a>(&self, messages: impl Iterator<Item = &'a S::Message>) -> bool {
+        let frames =
+            messages.filter_map(|it| Frame::new(Kind::Message, 0, it).within(S::MAX_FRAME_BYTES).ok());
+        let Some(frames) = frames.reduce(Frame::followed_by) else { return false };
         let connection = self.connection();
         connection.expect_traffic();
-        connection.outbox.try_write(&frame) || connection.outbox.try_push(frame)
+        connection.outbox.try_write(&frames) || connection.outbox.try_push(frames)
     }
 
     /// Opens the connection in the background, unless it is open.
     pub(super) fn dial(&self) {
-        self.connection();
+        if simulated::network().is_none() {
+            self.connection();
+        }
     }
 
     /// Whether the connection is open, and has not gone silent.
     pub fn is_open(&self) -> bool {
+        if let Some(network) = simulated::network() {
+            return network.is_open(self.address());
+        }
         let current = self.link.current.lock();
         current.as_ref().is_some_and(|(connection, _)| matches!(*connection.status.borrow(), Status::Open))
     }
 
     /// Waits until the connection is open. The attempt goes on in the background if this is dropped.
     pub(super) async fn connected(&self) -> Result<(), Error> {
+        if let Some(network) = simulated::network() {
+            return network.connect(self.address()).await;
+        }
         self.close_if_credentials_renewed();
         let connection = self.connection();
         let mut status = connection.status.subscribe();
@@ -444,8 +466,10 @@ impl Connection {
                 continue;
             }
             silent_ticks += 1;
-            self.expects_traffic.store(true, Relaxed);
-            self.outbox.try_push(Frame::signal(Kind::Ping));
+            // A long poll that has just followed an answer is given one more tick, in which it normally ends.
+            if self.expects_traffic.swap(true, Relaxed) {
+                self.outbox.try_push(Frame::signal(Kind::Ping));
+            }
         }
     }
 }

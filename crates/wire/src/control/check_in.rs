@@ -17,7 +17,6 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
 
 use super::{Caller, LeaderClient, Service};
 use crate::Endpoint;
@@ -33,7 +32,7 @@ const SLOW_ANSWER: Duration = Duration::from_millis(50);
 const SLOW_ANSWERS_TOLERATED: u32 = 2;
 /// How long the first handshakes with new candidates may take. Slow answers do not count meanwhile.
 const CONNECT_GRACE: Duration = Duration::from_secs(2);
-/// The pause after a failed check-in, and between two checks of the list of candidates.
+/// The least pause after a failed check-in.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// How often the manager is told of a candidate that stays unreachable.
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -96,6 +95,8 @@ pub struct Contacts {
     links: BTreeMap<SocketAddr, Contact>,
     grace_ends_at: Moment,
     healed_at: Moment,
+    /// As some candidate last gave it.
+    interval: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -127,6 +128,14 @@ impl Contacts {
         CheckIn { reaches: self.links.values().filter_map(|contact| contact.candidate).collect(), link }
     }
 
+    /// The time until the next check-in with a candidate. In a large cluster, thousands of nodes must not dial a dead
+    /// candidate, or call an overloaded one, more often than they call one that answers.
+    fn pause_after(&mut self, answer: Option<CheckInAck>) -> Duration {
+        let Some(answer) = answer else { return self.interval.max(RETRY_INTERVAL) };
+        self.interval = answer.interval;
+        answer.interval
+    }
+
     /// Records who answered a check-in that was sent at `sent`, if anyone did. Returns whether that differs from the
     /// previous check-in.
     pub fn note(
@@ -141,7 +150,7 @@ impl Contacts {
         let is_slow = now - sent >= SLOW_ANSWER && sent >= self.grace_ends_at;
         contact.slow_answers = contact.slow_answers << 1 | u16::from(is_slow);
         if contact.candidate.is_none() && answered.is_some() && sent >= self.grace_ends_at {
-            self.healed_at = now + CHECK_IN_TIMEOUT + RETRY_INTERVAL;
+            self.healed_at = now + CHECK_IN_TIMEOUT + self.interval.max(RETRY_INTERVAL);
         }
         std::mem::replace(&mut contact.candidate, answered) != answered
     }
@@ -150,6 +159,10 @@ impl Contacts {
 impl<S: Elected> LeaderClient<S> {
     /// Checks in with each of the servers, and tells `managers` of any that stays unreachable, for the status.
     pub async fn check_in_for_ever(&self, managers: &LeaderClient<Manager>) -> Infallible {
+        // A simulated store takes no bids.
+        if super::simulated::network().is_some() {
+            return std::future::pending().await;
+        }
         let sorted_addresses = || {
             let mut addresses = self.addresses();
             addresses.sort();
@@ -161,9 +174,8 @@ impl<S: Elected> LeaderClient<S> {
             group.contacts.lock().set_addresses(&addresses, Moment::now());
             let check_ins = addresses.iter().map(|&address| group.check_in_with(self.caller(address)));
             let change = async {
-                while sorted_addresses() == addresses {
-                    sleep_roughly(RETRY_INTERVAL).await;
-                }
+                let mut changes = self.address_changes();
+                while sorted_addresses() == addresses && changes.changed().await.is_ok() {}
             };
             tokio::select! {
                 _ = join_all(check_ins), if !addresses.is_empty() => {}
@@ -190,8 +202,11 @@ impl CheckInGroup<'_> {
                 if check_in_ack.is_some() {
                     *answered_at.lock() = Moment::now();
                 }
-                let pause = check_in_ack.map_or(RETRY_INTERVAL, |check_in_ack| check_in_ack.interval);
-                let _ = timeout(pause, self.changed.notified()).await;
+                let pause = self.contacts.lock().pause_after(check_in_ack);
+                tokio::select! {
+                    () = sleep_roughly(pause) => {}
+                    () = self.changed.notified() => {}
+                }
             }
         };
         let reports = async {
@@ -241,7 +256,7 @@ pub async fn check_in_with_metas(endpoint: &Endpoint, managers: &LeaderClient<Ma
             }
             listed_at.retain(|_, &mut at| Moment::now() - at < META_REMEMBERED_FOR);
             metas.set_addresses(&Vec::from_iter(listed_at.keys().copied()));
-            sleep(META_DISCOVERY_INTERVAL).await;
+            sleep_roughly(META_DISCOVERY_INTERVAL).await;
         }
     };
     tokio::select! {
@@ -286,5 +301,12 @@ mod tests {
             [6000, 6300].map(|ms| contacts.check_in(one, at(ms)).link),
             [LinkQuality::Healing, LinkQuality::Clean]
         );
+    }
+
+    #[test]
+    fn a_candidate_that_fails_is_tried_no_more_often_than_one_that_answers() {
+        let (mut contacts, interval) = (Contacts::default(), Duration::from_secs(1));
+        let answers = [None, Some(CheckInAck { candidate: CandidateId(7), interval }), None];
+        assert_eq!(answers.map(|answer| contacts.pause_after(answer)), [RETRY_INTERVAL, interval, interval]);
     }
 }

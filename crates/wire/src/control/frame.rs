@@ -106,6 +106,12 @@ impl Frame {
         self
     }
 
+    /// Both frames, to be queued and written as one.
+    pub fn followed_by(mut self, next: Self) -> Self {
+        self.0.extend(next.0);
+        self
+    }
+
     pub fn signal(kind: Kind) -> Self {
         Self::new(kind, 0, &())
     }

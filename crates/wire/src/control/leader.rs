@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use catena_os::{Mutex, clock};
+use tokio::sync::watch;
 
 use super::{Caller, Service};
-use crate::{Endpoint, Error, runtime};
+use crate::task::{self, sleep, timeout};
+use crate::{Endpoint, Error};
 
 /// How long an attempt waits for a connection to open. A frozen server accepts and then says nothing. A slow handshake
 /// continues in the background, and is ready for a later attempt.
@@ -20,18 +21,27 @@ pub struct LeaderClient<S> {
     endpoint: Endpoint,
     /// The one to try next comes first.
     candidates: Arc<Mutex<Vec<Caller<S>>>>,
+    addresses_set: watch::Sender<()>,
 }
 
 impl<S> Clone for LeaderClient<S> {
     fn clone(&self) -> Self {
-        Self { endpoint: self.endpoint.clone(), candidates: self.candidates.clone() }
+        Self {
+            endpoint: self.endpoint.clone(),
+            candidates: self.candidates.clone(),
+            addresses_set: self.addresses_set.clone(),
+        }
     }
 }
 
 impl<S: Service> LeaderClient<S> {
     /// Does not connect yet. The servers are first tried in the order given.
     pub fn new(endpoint: &Endpoint, addresses: &[SocketAddr]) -> Self {
-        let leader = Self { endpoint: endpoint.clone(), candidates: Arc::default() };
+        let leader = Self {
+            endpoint: endpoint.clone(),
+            candidates: Arc::default(),
+            addresses_set: watch::Sender::default(),
+        };
         leader.set_addresses(addresses);
         leader
     }
@@ -45,6 +55,13 @@ impl<S: Service> LeaderClient<S> {
                 candidates.push(Caller::new(&self.endpoint, address));
             }
         }
+        drop(candidates);
+        self.addresses_set.send_replace(());
+    }
+
+    /// Changes at each [`Self::set_addresses`].
+    pub(super) fn address_changes(&self) -> watch::Receiver<()> {
+        self.addresses_set.subscribe()
     }
 
     /// Connects to every server in advance. Otherwise a new leader would begin with a handshake for each client.
@@ -81,10 +98,10 @@ impl<S: Service> LeaderClient<S> {
         loop {
             match self.round(request, attempt, deadline).await {
                 // A round that the deadline cut short says less about what is wrong than a whole one did.
-                Err(error) if !error.is_permanent() && Instant::now() >= deadline => {
+                Err(error) if !error.is_permanent() && clock::now() >= deadline => {
                     return Err(earlier.unwrap_or(error));
                 }
-                Err(error) if !error.is_permanent() && Instant::now() + PAUSE_BETWEEN_ROUNDS < deadline => {
+                Err(error) if !error.is_permanent() && clock::now() + PAUSE_BETWEEN_ROUNDS < deadline => {
                     earlier = Some(error);
                     sleep(PAUSE_BETWEEN_ROUNDS).await;
                 }
@@ -100,7 +117,7 @@ impl<S: Service> LeaderClient<S> {
         attempt: Duration,
         deadline: Instant,
     ) -> Result<S::Response, Error> {
-        runtime().block_on(self.call(request, attempt, deadline))
+        task::block_on(self.call(request, attempt, deadline))
     }
 
     /// Tries each server once, and moves those that fail to the back. The error is permanent only if every server's
@@ -117,7 +134,7 @@ impl<S: Service> LeaderClient<S> {
         let mut errors = Vec::new();
         while let Some(caller) = self.next_after(&tried) {
             tried.push(caller.address());
-            let Some(left) = deadline.checked_duration_since(Instant::now()) else { break };
+            let Some(left) = deadline.checked_duration_since(clock::now()) else { break };
             match self.ask(&caller, request, attempt.min(left)).await {
                 Ok(response) => return Ok(response),
                 Err(error @ Error::TooLarge { .. }) => return Err(error),

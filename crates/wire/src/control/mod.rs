@@ -7,6 +7,7 @@ mod frame;
 mod frame_budget;
 mod leader;
 mod race;
+mod simulated;
 
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ pub use leader::LeaderClient;
 pub use race::HedgedCaller;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+pub use simulated::SimulatedNetwork;
 
 use crate::Peer;
 

@@ -41,6 +41,8 @@ use crate::Peer;
 const REVOKED: &str = "revoked ";
 /// How long a connection may outlast the revocation of its peer's credentials.
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a connection may outlast an expiry that a step of the clock has brought forward.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What to do about credentials that expire.
 pub const RENEW: &str =
@@ -153,13 +155,13 @@ impl Credentials {
 
     /// Returns once the peer may no longer keep its connection.
     pub(crate) async fn until_refused(&self, peer: &Peer) {
-        while self.accepts(peer) {
-            match peer.expiry.left() {
-                left if left < 2 * CHECK_INTERVAL && peer.role != Role::Server => {
-                    tokio::time::sleep(left.min(CHECK_INTERVAL)).await
-                }
-                _ => crate::coarse_timer::sleep_roughly(CHECK_INTERVAL).await,
+        loop {
+            let reload = renewal::RELOADED.notified();
+            if !self.accepts(peer) {
+                return;
             }
+            let left = if peer.role == Role::Server { Duration::MAX } else { peer.expiry.left() };
+            let _ = tokio::time::timeout(left.min(CLOCK_CHECK_INTERVAL), reload).await;
         }
     }
 

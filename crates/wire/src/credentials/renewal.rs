@@ -6,12 +6,16 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
+use tokio::sync::Notify;
 
 use super::{CredentialsError, Expiry, Keys, RENEW, read};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 const EXPIRED_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Some credentials of this process have been replaced, and may revoke a peer's.
+pub(super) static RELOADED: Notify = Notify::const_new();
 
 /// Starts the thread, which ends when the credentials are dropped.
 pub(super) fn follow(path: PathBuf, mut seen: Vec<u8>, keys: Weak<RwLock<Arc<Keys>>>) -> std::io::Result<()> {
@@ -55,6 +59,7 @@ pub(super) fn replace_keys(
         return Err(CredentialsError::Another { path: path.into(), found, wanted });
     }
     *keys.write() = new.into();
+    RELOADED.notify_waiters();
     Ok(claims.expiry)
 }
 

@@ -1,8 +1,7 @@
 //! Sends memory without copying it, by lending its pages to the socket through a pipe.
 //!
 //! The kernel reads those pages until the peer has received them. A sender that gave up earlier and reused
-//! the memory would change bytes that are still on their way, and other bytes can have the same checksum. So only
-//! the answers to reads are lent, whose memory is not reused without an acknowledgement.
+//! the memory would change bytes that are still on their way. So only memory that is not reused without a receipt is lent.
 
 use std::fs::File;
 use std::io::{self, IoSlice};

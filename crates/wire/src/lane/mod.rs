@@ -9,6 +9,7 @@
 
 mod interfaces;
 mod lend;
+mod loan;
 mod pool;
 mod server;
 mod transport;
@@ -56,6 +57,8 @@ pub struct Lane {
     arriving: Vec<u8>,
     arrived: usize,
     segments_taken: Segments,
+    /// The memory that has been [lent](Self::try_lend) since the peer's last header.
+    loan: Option<Box<catena_types::Loan>>,
 }
 
 impl Lane {
@@ -72,6 +75,7 @@ impl Lane {
             arriving,
             arrived: 0,
             segments_taken: Segments::default(),
+            loan: None,
         })
     }
 
@@ -270,6 +274,7 @@ impl Lane {
         let header = header.inspect_err(|error| {
             warn_at_intervals(&format_args!("on a lane to {}: {error}", self.peer.address))
         })?;
+        self.repay_loan();
         self.arrived = 0;
         self.arriving.truncate(LENGTH_BYTES);
         self.arriving.shrink_to(1024);
@@ -282,6 +287,12 @@ impl Lane {
             return Ok(0);
         }
         self.transport.try_receive(buffers)
+    }
+
+    /// As [`Self::try_receive_bytes`], for at least one byte and up to so many that nobody wants. The kernel does not copy
+    /// them, unless the lane is encrypted.
+    pub fn try_discard(&mut self, bytes: usize) -> io::Result<usize> {
+        self.transport.try_discard(bytes)
     }
 
     /// Whether bytes, or the end of the lane, arrive within `limit`.

@@ -54,7 +54,9 @@ impl LanePool {
     /// An empty pool. A background task closes the lanes that stay idle.
     pub fn new(endpoint: &Endpoint) -> Self {
         let shared = Arc::new(Shared { endpoint: endpoint.clone(), servers: Mutex::default() });
-        runtime().spawn(close_idle_lanes(Arc::downgrade(&shared)));
+        if catena_os::simulation::scheduler().is_none() {
+            runtime().spawn(close_idle_lanes(Arc::downgrade(&shared)));
+        }
         Self(shared)
     }
 

@@ -99,6 +99,18 @@ impl Transport {
         }
     }
 
+    pub fn try_discard(&mut self, bytes: usize) -> io::Result<usize> {
+        const RECORD_BYTES: usize = 16 << 10;
+        if self.is_encrypted() {
+            return self
+                .try_receive(&mut [IoSliceMut::new(&mut [0; RECORD_BYTES][..bytes.min(RECORD_BYTES)])]);
+        }
+        // SAFETY: with this flag, TCP writes nothing to the buffer.
+        let discarded =
+            unsafe { libc::recv(self.socket.as_raw_fd(), std::ptr::null_mut(), bytes, libc::MSG_TRUNC) };
+        progress(usize::try_from(discarded).map_err(|_| io::Error::last_os_error()))
+    }
+
     pub fn holds_received_bytes(&mut self) -> bool {
         self.tls.as_mut().is_some_and(|tls| !tls.wants_read())
     }

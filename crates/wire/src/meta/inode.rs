@@ -1,6 +1,6 @@
 //! Inodes, entries and locks, as clients see them.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use catena_types::InodeId;
@@ -88,7 +88,7 @@ impl std::fmt::Display for Timestamp {
 impl Timestamp {
     /// Reads this machine's clock.
     pub fn now() -> Self {
-        let since = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let since = catena_os::clock::wall_time().duration_since(UNIX_EPOCH).unwrap_or_default();
         Self { seconds: since.as_secs() as i64, nanoseconds: since.subsec_nanos() }
     }
 }

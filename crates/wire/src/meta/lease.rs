@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use catena_types::lease_times::DIRECTORY_LEASE;
 use catena_types::{Epoch, InodeId, Layout, Origins};
 use serde::{Deserialize, Serialize};
 
 use super::Attributes;
 
-/// A directory's `Cached` lease ends this long after the call that got it was *sent*, so that a dead client
-/// cannot hold up creates.
-pub const DIRECTORY_LEASE: Duration = Duration::from_secs(1);
 /// A client releases a shared lease that it has not used for this long (for `SharedWrite`, not written under). The file
 /// can then be cached or owned again.
 pub const SHARED_IDLE: Duration = Duration::from_secs(1);
@@ -180,6 +178,9 @@ pub struct InodeInfo {
     /// Another follower's kernel may lack the published size. Bytes past this offset may be shown to a program only after an
     /// [`AwaitFollowers`](super::Operation::AwaitFollowers). Since protocol version 10.
     pub unconfirmed_from: Option<u64>,
+    /// Differs whenever the file has been written in between, whatever its times say. It is `u64::MAX` while the file has
+    /// a write epoch. Since protocol version 11.
+    pub last_write: Option<u64>,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.
@@ -224,6 +225,9 @@ pub enum Notice {
         serial: Serial,
         /// The size that writes under range leases have reached. Fetching it instead would have them published.
         buffered_size: Option<u64>,
+        /// The file has been shortened, so lower the kernel's size too. Since protocol version 11.
+        #[serde(default)]
+        was_cut: bool,
     },
     /// Another call conflicts with this use of the file. Answer with `ReportOpens`, and send an `Open` before the file is
     /// next opened for writing. Since protocol version 9.

@@ -49,10 +49,10 @@ mod usage;
 mod view_page;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use catena_types::heartbeat::Lineage;
+pub use catena_types::lease_times::{POLL_WAIT, SESSION_LEASE};
 use catena_types::{
     ChainId, ChunkId, ClientId, Epoch, FormatLevel, InodeId, Layout, Place, Run, Stripe, Write,
 };
@@ -70,10 +70,6 @@ use crate::manager::ServiceKind;
 use crate::storage;
 use crate::{CheckIn, CheckInAck, Elected, Service};
 
-/// How long a client may rely on its leases after sending a poll or a join that succeeded.
-pub const SESSION_LEASE: Duration = Duration::from_secs(10);
-/// A poll with nothing to report is answered after this long.
-pub const POLL_WAIT: Duration = Duration::from_millis(400);
 /// Set in the [`ClientId`] of a mount. Meta limits mounts' sessions separately, so that other clients cannot use them
 /// all up.
 pub const MOUNT_BIT: u64 = 1 << 62;
@@ -214,6 +210,11 @@ pub enum Request {
     /// Adds or removes records of lost chunks, each named by its first chunk. Admins only. Answered by `Done`. Sent only
     /// from format level 6.
     RecordLosses(Vec<(ChunkId, Option<LostChunk>)>),
+    /// Lists the sessions that have expired. Admins only. Answered by `SilentSessions`. Since protocol version 11.
+    SilentSessions,
+    /// Ends an expired session, which frees what was kept for it. Admins only. Fails with [`Error::Invalid`] if the client
+    /// has returned, and with [`Error::Busy`] while its late writes may still land. Since protocol version 11.
+    EndSilentSession(ClientId),
 }
 
 /// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy
@@ -298,6 +299,9 @@ pub struct Joined {
     /// stores must be dropped. On the other files, writers wait until the client has answered a recall.
     #[serde(default)]
     pub overtaken: Vec<InodeId>,
+    /// As in [`Reply::Notices`].
+    #[serde(default)]
+    pub may_have_lost_files: bool,
 }
 
 /// Renews the session, and waits for notices.
@@ -864,13 +868,16 @@ pub enum Operation {
         /// The directory whose rename has failed.
         directory: InodeId,
     },
-    /// Fails with [`Error::Damaged`] if a published chunk of the file is in doubt. Otherwise it is answered with
+    /// Fails with [`Error::Damaged`] if a published chunk of the file is missing or in doubt. Otherwise it is answered with
     /// [`Reply::NotInDoubt`]. Since protocol version 10.
     CheckDoubts {
         /// The file that has been synced.
         inode: InodeId,
         /// The versions of chains that have been rolled back, unless the volume is known to have heard of that.
         rollbacks: Vec<(ChainId, catena_types::ChainVersion)>,
+        /// The caller vouches only for its own writes, as a `close` does, so chunks that are known to be lost do not count.
+        #[serde(default)]
+        is_for_own_writes: bool,
     },
     /// Waits until the other clients that follow the file have a size that the caller is about to show. Since protocol version 10.
     AwaitFollowers {
@@ -878,6 +885,16 @@ pub enum Operation {
         inode: InodeId,
         /// If the published size is smaller, that is enough.
         size: u64,
+    },
+    /// Names a snapshot's [incomplete files](SnapshotInfo::incomplete_files). Answered with [`Reply::Omissions`]. Since protocol
+    /// version 11.
+    ListOmissions {
+        /// The directory that the snapshot was taken of.
+        directory: InodeId,
+        /// The snapshot's name.
+        name: Name,
+        /// The user, who must own the directory or be root.
+        requester: Requester,
     },
 }
 
@@ -1022,6 +1039,9 @@ pub enum Reply {
         /// The client should forget idle inodes beyond this many, because it must claim every hold again from a new
         /// leader.
         max_holds: u32,
+        /// The volume may have a file that lacks bytes, so each sync must send [`Operation::CheckDoubts`].
+        #[serde(default)]
+        may_have_lost_files: bool,
     },
     /// An inode's attributes, and the leases granted on it.
     InodeInfo(Box<InodeInfo>),
@@ -1134,6 +1154,10 @@ pub enum Reply {
         /// Other files may be in doubt, and so may this one once more of it is published.
         has_doubts: bool,
     },
+    /// Answers [`Request::SilentSessions`]. Those that keep the most come first.
+    SilentSessions(Vec<SilentSession>),
+    /// Answers [`Operation::ListOmissions`]. The files that were left out come first.
+    Omissions(Vec<Omission>),
 }
 
 /// Consecutive segments of a volume's log. Backup files store this type, so its encoding must not change.

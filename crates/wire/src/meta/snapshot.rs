@@ -16,6 +16,9 @@ pub const MAX_SCHEDULES_PER_DIRECTORY: usize = 8;
 /// The most schedules in a volume.
 pub const MAX_SCHEDULES_PER_VOLUME: usize = 1024;
 
+/// The most [`Omission`]s that are recorded for one snapshot. Further ones are only counted.
+pub const MAX_OMISSIONS: usize = 256;
+
 /// One snapshot of a directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotInfo {
@@ -27,6 +30,23 @@ pub struct SnapshotInfo {
     pub created: Timestamp,
     /// How many inodes of every kind it holds, counting its root.
     pub inodes: u64,
+    /// How many files it has without some of their writes, or has left out. See [`Omission`].
+    #[serde(default)]
+    pub incomplete_files: u64,
+}
+
+/// A file whose writes a snapshot does not all hold. This type is also stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Omission {
+    /// The file's number outside the snapshot.
+    pub inode: InodeId,
+    /// One of its paths, relative to the snapshot's root.
+    pub path: Name,
+    /// The snapshot does not have the file at all, because its writer was silent. Otherwise it lacks writes that had been
+    /// dropped, and that no sync had reported.
+    pub is_left_out: bool,
+    /// It has hard links, which may lie in the snapshot too.
+    pub has_other_names: bool,
 }
 
 /// A rule for taking a directory's snapshots regularly, and for deleting the older ones.
@@ -68,4 +88,6 @@ pub struct ScheduleInfo {
     pub due: Timestamp,
     /// Why the present leader's last attempt failed, if it did.
     pub failure: Option<String>,
+    /// The name of the schedule's newest snapshot, if that has [incomplete files](SnapshotInfo::incomplete_files).
+    pub incomplete_snapshot: Option<Name>,
 }

@@ -3,7 +3,9 @@
 //! A *quota* is the operator's choice, and exceeding it is `EDQUOT`. *Capacity* is what the meta servers and their
 //! store can carry, and exceeding it is `ENOSPC`.
 
-use catena_types::FormatLevel;
+use std::net::IpAddr;
+
+use catena_types::{ClientId, FormatLevel};
 use serde::{Deserialize, Serialize};
 
 /// From this share of a limit on, the operator is warned.
@@ -85,6 +87,26 @@ pub struct Usage {
     /// It still has a file that is known to lack bytes.
     #[serde(default)]
     pub has_lost_files: bool,
+    /// The part of `sessions` whose clients have been silent past their leases.
+    #[serde(default)]
+    pub expired_sessions: u64,
+    /// How many chains the leader knows to be abandoned. Since protocol version 11.
+    pub abandoned_chains: Option<u64>,
+}
+
+/// A session whose client has been silent past its lease, and the deleted files that are kept in case it has them open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SilentSession {
+    /// The session's identity.
+    pub client: ClientId,
+    /// Where the client last joined from. Below format level 7, only the leader of that time knows.
+    pub address: Option<IpAddr>,
+    /// For how long the present leader has not heard from the client.
+    pub silent_seconds: u64,
+    /// The number of those files. Other sessions may keep them too.
+    pub kept_files: u64,
+    /// Their size, as `du` counts it.
+    pub kept_bytes: u64,
 }
 
 impl Usage {

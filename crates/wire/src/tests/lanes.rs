@@ -42,6 +42,55 @@ fn lanes_are_spread_over_a_servers_interfaces_and_avoid_one_that_cannot_be_reach
     assert_eq!(lanes_on_extra(Relay::to(server.address()).address), 0);
 }
 
+#[cfg(debug_assertions)]
+#[test]
+fn a_lent_write_to_a_lane_that_was_reset_raises_no_sigpipe() {
+    use catena_types::{Buffer, Gate, Lendable};
+    let _open = Gate::LentWrites.open_in_test();
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let mut lane = LanePool::new(&cluster.client).get(server.address(), soon()).unwrap();
+    // SAFETY: zeros are a valid set. A blocked signal stays pending although this process ignores it.
+    let is_sigpipe_pending = || unsafe {
+        let (mut sigpipe, mut pending) = (std::mem::zeroed(), std::mem::zeroed());
+        libc::sigaddset(&mut sigpipe, libc::SIGPIPE);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &sigpipe, std::ptr::null_mut());
+        libc::sigpending(&mut pending);
+        libc::sigismember(&pending, libc::SIGPIPE) == 1
+    };
+    assert!(!is_sigpipe_pending());
+    // These bytes are no request, so the server closes the lane.
+    let bytes = Buffer::copy_of(&vec![0xff; 8 << 20]).freeze_lendable();
+    eventually(|| {
+        lane.try_lend(&mut bytes.clone()).is_err_and(|it| it.kind() == std::io::ErrorKind::BrokenPipe)
+    });
+    assert!(!is_sigpipe_pending());
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn lent_bytes_stay_as_they_were_after_their_sender_has_given_up() {
+    use catena_types::{Buffer, Gate, Lendable};
+    let _open = Gate::LentWrites.open_in_test();
+    const BYTES: usize = 8 << 20;
+    let cluster = Cluster::new();
+    let (server, _) = cluster.start();
+    let relay = Relay::to(server.address());
+    let mut lane = LanePool::new(&cluster.client).get(relay.address, soon()).unwrap();
+    relay.held.store(true, SeqCst);
+    lane.queue(&BYTES).unwrap();
+    let mut unsent = Buffer::copy_of(&vec![b'a'; BYTES]).freeze_lendable();
+    lane.try_lend(&mut unsent).unwrap();
+    let sent = BYTES - unsent.len();
+    assert!(sent > 0);
+    drop((lane, unsent));
+
+    let _next_writes = [(); 4].map(|()| Buffer::copy_of(&vec![b'b'; BYTES]));
+    relay.held.store(false, SeqCst);
+    eventually(|| relay.seen.lock().len() >= sent);
+    assert!(relay.saw(&[b'a'; 16]) && !relay.saw(&[b'b'; 16]));
+}
+
 #[test]
 fn many_lanes_share_few_threads() {
     let cluster = Cluster::new();

@@ -5,6 +5,7 @@ mod crowds;
 mod evolution;
 mod hostile;
 mod lanes;
+mod names;
 mod revocation;
 
 use std::io::{self, Read, Write};

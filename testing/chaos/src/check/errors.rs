@@ -33,6 +33,7 @@ fn is_excused(history: &History, call: &Call) -> bool {
         Reply::Failed(errno) => {
             errno == libc::EIO
                 && (reports_dropped_writes(history, call)
+                    || reports_dropped_stores(history, call)
                     || mappings::is_excused_by_collision(history, call)
                     || reports_loss_of(history, call, |_, _| true))
         }
@@ -122,13 +123,34 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
                 .any(|sync| is_whole_sync(history, sync) && sync.start > until && sync.end < deadline(sync))
     };
     let Timeline { hits, process_crashes, .. } = &history.timeline;
-    // A store to a mapping ends with `msync`.
-    let is_store = call.writes()
-        && is_sync(history, call)
-        && history.mode(call).is_some_and(|mode| mode.mapped != Mapped::No);
-    (is_store || matches!(call.request, Request::Sync { .. } | Request::Rename { .. } | Request::Link { .. }))
+    (is_store(history, call)
+        || matches!(call.request, Request::Sync { .. } | Request::Rename { .. } | Request::Link { .. }))
         && (hits.iter().any(|hit| hit.may_cost_session() && is_unreported(hit.host, hit.from, hit.until))
             || process_crashes.iter().any(|crash| is_unreported(crash.host, crash.from, crash.until)))
+}
+
+/// Whether the call is a store whose `msync` reports that another host dropped a store to the file. Each host stores through
+/// one descriptor at a time, and so may do that once for each such store. A killed host reports no dropped store.
+fn reports_dropped_stores(history: &History, call: &Call) -> bool {
+    let failed_stores = || {
+        let is_failed_store = |it: &&Call| it.path == call.path && !it.answered() && is_store(history, it);
+        history.calls.iter().filter(is_failed_store)
+    };
+    let was_killed =
+        |it: &Call| history.timeline.hits_during(it.host, history.opened(it), it.end).any(|hit| hit.killed);
+    let is_dropped = |it: &&Call| {
+        it.host != call.host && it.start <= call.end && was_struck(history, it) && !was_killed(it)
+    };
+    let is_report = |it: &&Call| it.host == call.host && it.start < call.start && !was_struck(history, it);
+    is_store(history, call)
+        && failed_stores().filter(is_report).count() < failed_stores().filter(is_dropped).count()
+}
+
+/// A store to a mapping ends with `msync`.
+fn is_store(history: &History, call: &Call) -> bool {
+    call.writes()
+        && is_sync(history, call)
+        && history.mode(call).is_some_and(|mode| mode.mapped != Mapped::No)
 }
 
 /// Small appends that have returned because the drives were late are on their host and on meta's leader. Appenders are
@@ -283,6 +305,33 @@ mod tests {
         assert!(verdict(&reported).is_empty());
         for wrong in [fail_sync(&reported, "unsynced"), fail_sync(&sketch, "synced")] {
             assert_eq!(verdict(&wrong), ["an error reached an application"]);
+        }
+    }
+
+    #[test]
+    fn another_host_may_report_each_dropped_store_once() {
+        let mode = Mode {
+            access: Access::Update,
+            flush: Flush::Always,
+            mapped: Mapped::ReopenedFixed,
+            ..Mode::default()
+        };
+        for (lost_store, is_killed, reports, violations) in
+            [(EIO, false, 1, 0), (EIO, false, 2, 1), (Reply::Done, false, 1, 1), (EIO, true, 1, 1)]
+        {
+            let mut sketch = Sketch::default();
+            let open =
+                |sketch: &mut Sketch, host| sketch.call(host, "file", Request::Open(mode), Reply::Done).id;
+            let lost = open(&mut sketch, 1);
+            sketch.hit(1);
+            sketch.through(lost, write(0, 8, 1), lost_store);
+            for _ in 0..reports {
+                let reporter = open(&mut sketch, 0);
+                sketch.through(reporter, write(8, 8, 2), EIO);
+            }
+            let mut history = sketch.history();
+            history.timeline.hits[0].killed = is_killed;
+            assert_eq!(check(&history).len(), violations);
         }
     }
 

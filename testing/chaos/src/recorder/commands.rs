@@ -49,7 +49,9 @@ impl Shells {
             .and_then(|()| BufReader::new(shell.stdout.as_mut().expect("it is piped")).read_line(&mut answer))
             .expect("the shell keeps running");
         idle().push(shell);
-        if let Some(output) = answer.trim_end().strip_suffix(" 0") {
+        // A snapshot that lacks a lost host's writes has been taken all the same, and its contents are checked.
+        let is_incomplete = arguments[0] == "snapshot" && answer.trim_end().ends_with(" 6");
+        if let Some(output) = answer.trim_end().strip_suffix(if is_incomplete { " 6" } else { " 0" }) {
             return Ok(output.into());
         }
         eprint!("catena {}: {answer}", arguments.join(" "));

@@ -50,7 +50,8 @@ pub fn check(geometry: Geometry, calls: &[Call]) -> Verdict {
     let mut verdicts = vec![judge::<names::Names>(events(calls, steps_on_names))];
     for &inode in &inodes {
         let steps = |call: &Call| {
-            let answer = if was_cut_short(call) { &Answer::Done } else { &call.answer };
+            let may_be_done = was_cut_short(call) || reports_lost_stores(call);
+            let answer = if may_be_done { &Answer::Done } else { &call.answer };
             Vec::from_iter(attributes::step(call, answer).filter(|_| call.inode == Some(inode)))
         };
         let mut on_attributes = events(calls, steps);
@@ -68,7 +69,15 @@ pub fn check(geometry: Geometry, calls: &[Call]) -> Verdict {
 
 /// Whether a crash may have failed the call after it had taken effect.
 fn was_cut_short(call: &Call) -> bool {
-    call.may_crash && call.errno() == Some(libc::EIO)
+    call.may_crash && call.errno() == Some(libc::EIO) && !reports_lost_stores(call)
+}
+
+/// An unlock releases the lock and gives `EIO` if a crash has dropped changes to any file that its process has mapped. That
+/// file may belong to another round.
+fn reports_lost_stores(call: &Call) -> bool {
+    call.only_crashes()
+        && matches!(call.request, Request::Lock(LockKind::Unlock))
+        && call.errno() == Some(libc::EIO)
 }
 
 /// Whether the call's host had begun a write to the file that it had not synced before the call. If a crash loses the
@@ -229,6 +238,7 @@ fn is_possible(call: &Call, calls: &[Call]) -> bool {
         {
             true
         }
+        _ if reports_lost_stores(call) => true,
         (Request::Read(_), libc::EIO) if call.only_crashes() => follows_unsynced_write(call, calls),
         (request, libc::EIO | libc::ESTALE) if call.only_crashes() => !survives_a_crash(request),
         (_, libc::EIO | libc::ESTALE) => call.is_frail,

@@ -295,6 +295,25 @@ fn a_truncate_that_fails_after_a_failed_write_reports_no_loss_of_a_later_write()
 }
 
 #[test]
+fn an_unlock_may_report_a_crash_only_on_the_crashing_host_and_must_release_the_lock() {
+    let history = |may_crash, rivals_answer| {
+        let own = |time, kind, answer| Call {
+            is_frail: may_crash,
+            may_crash,
+            ..call(0, time, Request::Lock(kind), answer)
+        };
+        [
+            own(0..1, LockKind::Write, Answer::Done),
+            own(2..3, LockKind::Unlock, Answer::Failed(libc::EIO)),
+            call(1, 4..5, Request::Lock(LockKind::Write), rivals_answer),
+        ]
+    };
+    assert!(is_explained(SMALL, &history(true, Answer::Done)));
+    assert!(!is_explained(SMALL, &history(true, Answer::Failed(libc::EAGAIN))));
+    assert!(!is_explained(SMALL, &history(false, Answer::Done)));
+}
+
+#[test]
 fn a_lock_that_fails_with_its_hosts_lease_excludes_others_only_during_the_call() {
     let lock =
         |thread, time, errno| call(thread, time, Request::Lock(LockKind::Write), Answer::Failed(errno));

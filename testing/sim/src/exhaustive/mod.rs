@@ -5,6 +5,8 @@
 //! The manager is reduced to its rules, since its timers would make the space endless: the seeded search runs
 //! the real one. States are remembered by a 128-bit hash.
 
+mod extensions;
+mod leases;
 mod state;
 
 use std::collections::HashSet;
@@ -12,7 +14,9 @@ use std::hash::Hash;
 
 use twox_hash::XxHash3_128;
 
-use self::state::{Move, State};
+pub use self::extensions::explore_extensions;
+pub use self::leases::{LeaseScene, QUICK_LEASE_SCENES, THOROUGH_LEASE_SCENES};
+use self::state::State;
 
 /// How often each kind of move may still be made. Reads that are answered at once are not limited.
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -149,10 +153,23 @@ pub struct Explored {
 
 /// An error holds the broken promise and the moves that lead to it.
 pub fn explore(scene: &Scene) -> Result<Explored, String> {
-    let first = State::new(scene);
+    search(State::new(scene))
+}
+
+/// A state of something whose every order of moves can be tried.
+trait Model: Clone + Hash {
+    type Move: Copy;
+
+    fn moves(&self) -> Vec<Self::Move>;
+    fn describe(&self, choice: Self::Move) -> String;
+    /// An error is a broken promise.
+    fn make(&mut self, choice: Self::Move) -> Result<(), String>;
+}
+
+fn search(first: impl Model) -> Result<Explored, String> {
     let mut seen = HashSet::from([fingerprint(&first)]);
     let mut explored = Explored::default();
-    let mut path: Vec<(Vec<Move>, usize, State)> = vec![(first.moves(), 0, first)];
+    let mut path = vec![(first.moves(), 0, first)];
     while let Some((moves, tried, state)) = path.last_mut() {
         let Some(&choice) = moves.get(*tried) else {
             path.pop();

@@ -15,7 +15,7 @@ use catena_types::{
     Operation, Patch, Payload, Refusal, RequestId, TargetId, Version, Write,
 };
 
-use super::{Budget, Scene, fingerprint};
+use super::{Budget, Model, Scene, fingerprint};
 use crate::model::{Answer, CELL_BYTES, CELLS, Drive, Ledger, Output, Place, Reply, Target, stamped};
 
 const PLACE: Place = (ChainId(0), ChunkId { inode: InodeId(1), generation: 0, index: 0 });
@@ -94,7 +94,7 @@ pub struct State {
     reads: Vec<Option<Version>>,
 }
 
-fn member(target: usize) -> Member {
+pub fn member(target: usize) -> Member {
     Member { target: TargetId(target as u64), address: SocketAddr::from(([10, 0, 0, target as u8], 1)) }
 }
 
@@ -121,8 +121,12 @@ impl State {
         }
         Self { budget: scene.budget, ..state }
     }
+}
 
-    pub fn moves(&self) -> Vec<Move> {
+impl Model for State {
+    type Move = Move;
+
+    fn moves(&self) -> Vec<Move> {
         let budget = self.budget;
         let mut moves: Vec<_> =
             (0..self.targets.len()).filter(|&at| self.is_behind(at)).map(Move::Learn).collect();
@@ -157,7 +161,7 @@ impl State {
         moves
     }
 
-    pub fn describe(&self, choice: Move) -> String {
+    fn describe(&self, choice: Move) -> String {
         match choice {
             Move::Deliver(index) => format!("Deliver {:?}", self.messages[index].1.0),
             Move::Duplicate(index) => format!("Duplicate {:?}", self.messages[index].1.0),
@@ -165,7 +169,7 @@ impl State {
         }
     }
 
-    pub fn make(&mut self, choice: Move) -> Result<(), String> {
+    fn make(&mut self, choice: Move) -> Result<(), String> {
         self.spend(choice);
         match choice {
             Move::Deliver(index) | Move::Duplicate(index) => {
@@ -211,7 +215,9 @@ impl State {
         self.holders()
             .try_for_each(|id| self.ledger.check_holder(PLACE.0, &self.targets[id.0 as usize].1.drive))
     }
+}
 
+impl State {
     fn spend(&mut self, choice: Move) {
         let budget = &mut self.budget;
         *match choice {

@@ -52,6 +52,7 @@ pub struct Drive {
     pub commit_sequence: u64,
     pub is_full: bool,
     pub age: DriveAge,
+    pub settled_age: DriveAge,
     /// The chunks that have a corrupt or unreadable block, and for each whether a read has found that out.
     pub corrupt: BTreeMap<Place, bool>,
     entries: BTreeMap<Place, Entry>,

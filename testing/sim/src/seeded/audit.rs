@@ -137,13 +137,12 @@ impl Cluster {
         })
     }
 
-    /// Nobody outside the chain would still answer a client as stale as itself.
+    /// Nobody outside the chain would still answer a client as stale as itself, on the manager's lease.
     fn check_leases(&self, chain: &Chain) -> Result<(), String> {
         for (index, server) in self.servers.iter().enumerate() {
             let now = self.world.clock(Node::Server(index));
             for bay in server.bays.iter().filter(|bay| !chain.has_member(bay.id())) {
-                let replica = bay.target.replicas.get(&chain.id);
-                if replica.is_some_and(|replica| replica.may_serve(now, replica.chain().version).is_ok()) {
+                if bay.serves(chain.id, now) && !bay.is_on_promises(chain.id, now) {
                     return Err(format!("{} still serves, and the chain has gone on as {chain:?}", bay.id()));
                 }
             }

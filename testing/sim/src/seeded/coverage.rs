@@ -67,6 +67,9 @@ paths! {
     HeirTookOver "heirs that took a chain over",
     RestartedTookOver "restarted members that took a chain over",
     LeaseHandedBack "grants that withheld a lease",
+    ServedOnPromises "reads and writes answered without a lease from the manager",
+    VersionDeferred "grants whose chain version had to wait for a promise",
+    VersionFromPeer "chain versions that came with a request for a promise",
     Failover "manager failovers",
     Handover "terms handed to a standby that more servers reached",
     ValidityExpired "heartbeats turned away by a leader whose validity had lapsed",
@@ -96,6 +99,7 @@ paths! {
     RepairedFromFormerMember "blocks that every member had lost, repaired from a former member",
     LossInDoubt "checks at which a rollback covered the lost writes, and not all earlier ones",
     RollbackUndone "checks at which a rollback had been undone",
+    ServedUnproven "checks at which an unproven chain lacked writes, and could serve earlier ones",
     ChainLost "chains whose last copies were destroyed, and that then served nothing",
 }
 

@@ -57,6 +57,10 @@ pub enum Fault {
     /// A server is destroyed and never replaced.
     Retire,
     Drain,
+    /// The store or both managers are down. Only in the seeds with promises.
+    NoManagers,
+    /// Most servers lose the managers, and nothing else. Only in those seeds too.
+    Island,
 }
 
 impl Fault {
@@ -168,6 +172,10 @@ impl Cluster {
             }
             Fault::Retire => self.retire(server),
             Fault::Drain => self.drain(server),
+            Fault::NoManagers => {
+                self.lose_managers(if self.world.scenario.has_one_fault { LONG_CUT } else { span })
+            }
+            Fault::Island => self.cut_servers_from_managers(span),
         }
         for Bay { target, backup, .. } in self.servers.iter_mut().flat_map(|server| &mut server.bays) {
             backup.get_or_insert_with(|| target.drive.clone());
@@ -309,7 +317,7 @@ impl Cluster {
     }
 
     /// In one direction or in both.
-    fn cut(&mut self, near: Vec<Node>, far: Vec<Node>, span: Duration) {
+    pub(super) fn cut(&mut self, near: Vec<Node>, far: Vec<Node>, span: Duration) {
         let world = &mut self.world;
         let (outward, inward) = world.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
         let (is_held, until) = (world.dice.percent(40), world.now + span);

@@ -15,7 +15,7 @@
 //!
 //! `outages` adds seeds in which several drives of a chain lose data, and `aftermaths` seeds in which a fault outlasts
 //! such an outage. In those of `corruption`, a chain is rebuilt from a member that has a bad block. In those of
-//! `rollbacks`, chains resume from copies that lack acknowledged writes.
+//! `rollbacks`, chains resume from copies that lack acknowledged writes. In those of `promises`, they serve without the managers.
 
 mod aftermaths;
 mod audit;
@@ -32,6 +32,7 @@ mod meta;
 mod outages;
 mod owner;
 mod partial;
+mod promises;
 mod rollbacks;
 mod routes;
 mod scenario;
@@ -39,11 +40,12 @@ mod sender;
 mod server;
 mod world;
 
+use std::any::Any;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use catena_chain::Event;
-use catena_types::ChainId;
+use catena_types::{ChainId, Gate};
 use twox_hash::XxHash3_64;
 
 pub use self::aftermaths::FIRST_AFTERMATH_SEED;
@@ -57,7 +59,8 @@ use self::manager::{Manager, Store, StoreRequest};
 pub use self::outages::FIRST_OUTAGE_SEED;
 use self::outages::{Outage, OutageStep};
 use self::owner::Owner;
-pub use self::rollbacks::FIRST_ROLLBACK_SEED;
+pub use self::promises::FIRST_PROMISE_SEED;
+pub use self::rollbacks::{FIRST_ROLLBACK_SEED, FIRST_SETTLING_SEED};
 use self::server::Server;
 use self::world::{Happening, MANAGERS, Node, Packet, Timer, World};
 
@@ -83,6 +86,11 @@ pub struct Report {
 
 /// An error says which promise was broken. With `is_traced`, every event is printed.
 pub fn run(seed: u64, is_traced: bool) -> Result<Report, String> {
+    let _open = match seed {
+        FIRST_PROMISE_SEED.. => open(Gate::LeasesThroughOutages)?,
+        FIRST_SETTLING_SEED.. => open(Gate::SettledFiles)?,
+        _ => Box::new(()),
+    };
     let mut cluster = Cluster::new(World::new(seed, is_traced));
     let (mut digest, mut events) = (XxHash3_64::new(), 0);
     while !cluster.has_recovered {
@@ -103,6 +111,14 @@ pub fn run(seed: u64, is_traced: bool) -> Result<Report, String> {
         stall,
         coverage,
     })
+}
+
+/// The gate stays open until the result is dropped.
+fn open(gate: Gate) -> Result<Box<dyn Any>, String> {
+    #[cfg(debug_assertions)]
+    return Ok(Box::new(gate.open_in_test()));
+    #[cfg(not(debug_assertions))]
+    Err(format!("this seed needs {gate:?}, which is shut in a release build; use `--profile simulation`"))
 }
 
 fn record(digest: &mut XxHash3_64, now: Duration, happening: &Happening) {
@@ -175,6 +191,7 @@ impl Cluster {
         while let Some(chain) = self.servers.iter_mut().find_map(|server| server.changed.pop()) {
             self.write_off_late_commits(chain);
             self.check_durability(chain)?;
+            self.check_evicted_members(chain)?;
         }
         Ok(())
     }

@@ -2,7 +2,8 @@
 //! the operator runs `catena trust --accept-data-loss`.
 //!
 //! Acknowledged writes may be lost in these seeds, but never silently. If a member serves without one, the chain's version
-//! must announce a rollback that reaches back to before that write.
+//! must announce a rollback that reaches back to before that write. Until the operator acts, the chain must not count as settled
+//! beyond it.
 //!
 //! The volume is a model: its revision is the time in microseconds, and each write is a write epoch of its own. What meta
 //! makes of a rollback has a simulation of its own.
@@ -22,6 +23,11 @@ use super::world::{Happening, Node};
 
 /// The seeds below this one lose no acknowledged write that some holder has kept.
 pub const FIRST_ROLLBACK_SEED: u64 = 4_000_000_000;
+/// From here on the same seeds have settled files, and some drives reorder their writes.
+pub const FIRST_SETTLING_SEED: u64 = 8_000_000_000;
+
+/// Much shorter than a real drive's, as the runs are.
+pub const SETTLING_TIME: Duration = Duration::from_millis(700);
 
 /// Why one server's copies are behind, and what becomes of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +36,9 @@ pub struct OlderCopies {
     pub is_snapshot: bool,
     /// The other servers return after the operator's command. Otherwise their drives are destroyed.
     pub do_others_return: bool,
+    /// Drives that go back in time do so for less than the settling time, and keep their records of their age. They can then
+    /// mislead an operator who trusts them, but not the planner.
+    pub reorders_writes: bool,
 }
 
 pub fn revision_at(time: Duration) -> u64 {
@@ -51,6 +60,11 @@ impl Cluster {
             self.keep_down(survivor);
         }
         let after = Duration::from_millis(self.world.dice.pick(&[300, 2500, 6000]));
+        let after = if copies.is_snapshot && copies.reorders_writes {
+            after.min(SETTLING_TIME * 9 / 10)
+        } else {
+            after
+        };
         self.world.schedule(after, Happening::Cure(Cure::Outage(OutageStep::LoseNewerCopies { survivor })));
     }
 
@@ -69,6 +83,11 @@ impl Cluster {
                     bay.backup.take().filter(|_| server == survivor && copies.is_snapshot)
                 {
                     copy.crash(|| false);
+                    if copies.reorders_writes {
+                        copy.commit_sequence = bay.target.drive.commit_sequence;
+                        (copy.age, copy.settled_age) =
+                            (bay.target.drive.age.clone(), bay.target.drive.settled_age.clone());
+                    }
                     (bay.target.drive, bay.continuity_token) = (copy, bay.continuity_token + 1);
                 } else {
                     bay.continuity_token += u64::from(self.world.dice.percent(30));
@@ -121,16 +140,24 @@ impl Cluster {
 
     /// Reports the volume's revision, and checks that no chain has lost a write silently.
     pub(super) fn check_rollbacks(&mut self) -> Result<(), String> {
-        if self.older_copies().is_none() {
-            return Ok(());
-        }
-        let serving = self.chains().filter(|chain| !chain.withholds_reads);
-        let losses = Vec::from_iter(serving.map(|chain| (self.first_lost_write(&chain), chain)));
+        let Some(copies) = self.older_copies() else { return Ok(()) };
+        let losses = Vec::from_iter(self.chains().map(|chain| (self.first_lost_write(&chain), chain)));
         let Some((planner, _)) = self.managers.iter_mut().find_map(|it| it.leading(&self.world)) else {
             return Ok(());
         };
         planner.record_volume(0, Lineage { lineage_id: 1, revision: revision_at(self.world.now) });
         for (loss, chain) in losses {
+            if chain.withholds_reads {
+                let settled = planner.settled(0, &[chain.id]).pop().filter(|it| it.1 == chain.version);
+                let until = settled.map_or(0, |(.., until)| until);
+                if let Some((at, version)) = loss.filter(|&(at, _)| until > at) {
+                    return Err(format!("{chain:?} is settled until {until} without {version:?} of {at}"));
+                }
+                self.world.coverage.add(Path::ServedUnproven, loss.is_some() && until > 0);
+                continue;
+            } else if copies.is_snapshot && copies.reorders_writes {
+                continue;
+            }
             let known = planner.rollbacks(0, &[chain.id]).pop();
             let Some(known) = known.filter(|known| known.version == chain.version) else { continue };
             let announced = known.rollbacks.iter().filter(|it| Some(it.at) <= chain.version.last_rollback());
@@ -150,7 +177,12 @@ impl Cluster {
         let serving = chain.members.iter().filter_map(|member| {
             let (target, now) =
                 (self.target(member.target)?, self.world.clock(Node::server_at(member.address)));
-            target.replicas.get(&chain.id)?.may_serve(now, chain.version).is_ok().then_some(&target.drive)
+            target
+                .replicas
+                .get(&chain.id)?
+                .may_serve_settled(now, chain.version)
+                .is_ok()
+                .then_some(&target.drive)
         });
         let lacking = serving.flat_map(|drive| self.world.ledger.newer_than(chain.id, drive));
         lacking

@@ -125,8 +125,12 @@ impl Scenario {
         Self { servers: 5, outage: Some(Outage::CorruptBlock), ..scenario }
     }
 
-    pub fn draw_rollback(dice: &mut Dice) -> Self {
-        let copies = OlderCopies { is_snapshot: dice.percent(50), do_others_return: dice.percent(50) };
+    pub fn draw_rollback(dice: &mut Dice, has_settled_files: bool) -> Self {
+        let copies = OlderCopies {
+            is_snapshot: dice.percent(50),
+            do_others_return: dice.percent(50),
+            reorders_writes: has_settled_files && dice.percent(30),
+        };
         Self {
             outage: Some(Outage::OlderCopies(copies)),
             format_level: FormatLevel::NEWEST,

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catena_chain::{Envelope, Event, Message, TICK};
+use catena_chain::{Envelope, Event, Lease, Message, Renewal, TICK};
 use catena_types::heartbeat::{
     Counters, Grant, GrantId, HEARTBEAT_INTERVAL, Heartbeat, PROBE_BYTES, Probe, ProbeSubject, TargetReport,
 };
-use catena_types::{Chain, ChainId, DriveAge, Member, Moment, Refusal, Release, TargetId};
+use catena_types::lease_times::PROMISE_INTERVAL;
+use catena_types::{Chain, ChainId, DriveAge, Member, Moment, Refusal, Release, Settling, TargetId};
 use catena_wire::manager::Response;
 
 use super::check_ins::CheckIns;
@@ -29,6 +30,8 @@ const SLOWNESS: u32 = 20;
 /// One of a server's drives, with the faults that affect it.
 pub struct Bay {
     pub target: Target,
+    /// Each replica's lease, and the manager's last renewal of it.
+    leases: BTreeMap<ChainId, (Lease, Renewal)>,
     /// Until the next restart.
     pub has_failed: bool,
     /// An earlier state of the drive, for a careless operator to put back.
@@ -41,6 +44,7 @@ pub struct Bay {
     pub continuity_token: u64,
     commit_sequence_at_open: u64,
     counters: Counters,
+    settling: Settling,
 }
 
 impl Bay {
@@ -48,8 +52,10 @@ impl Bay {
         let drive = Drive::new(TargetId(world.next_number()));
         Self {
             target: Target::new(drive, world.scenario.limits),
+            leases: BTreeMap::new(),
             has_failed: false,
             backup: None,
+            settling: Settling::default(),
             is_slow: false,
             is_hung: false,
             stalled_us: 0,
@@ -63,8 +69,21 @@ impl Bay {
         self.target.drive.id
     }
 
+    /// Whether it would answer a client that knows the same version.
+    pub fn serves(&self, chain: ChainId, now: Moment) -> bool {
+        self.target.replicas.get(&chain).is_some_and(|it| it.may_serve(now, it.chain().version).is_ok())
+    }
+
+    pub fn is_on_promises(&self, chain: ChainId, now: Moment) -> bool {
+        self.leases.get(&chain).is_some_and(|(lease, renewal)| {
+            renewal.allows_promises && (now >= renewal.until || lease.until() < renewal.until)
+        })
+    }
+
     pub fn crash(&mut self, world: &mut World) {
+        self.leases.clear();
         let survival_percent = world.dice.pick(&[0, 50, 100]);
+        self.settling = Settling::default();
         let lost = self.target.crash(|| world.dice.percent(survival_percent));
         world.coverage.add(Path::UnsyncedLost, lost);
     }
@@ -99,6 +118,7 @@ impl Bay {
             was_granted: None,
             is_draining: None,
             age: Some(drive.age.clone()),
+            settled_age: Some(drive.settled_age.clone()),
             commit_sequence: drive.commit_sequence,
             commit_sequence_at_open: self.commit_sequence_at_open,
             continuity_token: self.continuity_token,
@@ -115,6 +135,7 @@ impl Bay {
             uncommitted: None,
             lost_chains: drive.lost().map(|(chain, _)| chain).collect(),
             has_damaged_index: false,
+            had_bare_crcs: false,
             damaged_chains: Vec::new(),
             read_back: Vec::new(),
             warning: None,
@@ -137,6 +158,8 @@ struct Memory {
     /// The heartbeat in flight, and when it was sent.
     asking: Option<(u64, Moment)>,
     heartbeat_due: Moment,
+    started: Moment,
+    promises_due: Moment,
     inventory_due: Moment,
     moved_bytes: u64,
     probes: BTreeMap<u64, (ProbeSubject, Probe)>,
@@ -182,7 +205,7 @@ impl Server {
             return;
         }
         let (incarnation, manager) = (world.boot(self.node()), world.dice.below(MANAGERS));
-        self.memory = Memory { incarnation, manager, ..Memory::default() };
+        self.memory = Memory { incarnation, manager, started: world.clock(self.node()), ..Memory::default() };
         for bay in &mut self.bays {
             let drive = &bay.target.drive;
             (bay.has_failed, bay.commit_sequence_at_open) = (false, drive.commit_sequence);
@@ -203,6 +226,12 @@ impl Server {
     pub fn on_packet(&mut self, world: &mut World, from: Node, packet: Packet) -> Result<(), String> {
         match packet {
             Packet::Peer(envelope, payload) => match self.bay_with(envelope.to, envelope.chain) {
+                Some(bay) if envelope.message.is_for_lease() => {
+                    let receive = |lease: &mut Lease, now| Vec::from_iter(lease.receive(&envelope, now));
+                    let has_changed = self.with_lease(world, bay, envelope.chain, receive)?;
+                    world.coverage.add(Path::VersionFromPeer, has_changed);
+                    Ok(())
+                }
                 Some(bay) => self.step(world, bay, envelope.chain, Event::Peer { envelope, payload }),
                 None => Ok(()),
             },
@@ -263,6 +292,14 @@ impl Server {
             let busy = self.bays[bay].target.replicas.iter().filter(|(_, replica)| !replica.is_idle());
             for chain in busy.map(|(&chain, _)| chain).collect::<Vec<_>>() {
                 self.step(world, bay, chain, Event::Tick)?;
+            }
+        }
+        if world.clock(self.node()) >= self.memory.promises_due {
+            self.memory.promises_due = world.clock(self.node()) + (PROMISE_INTERVAL - TICK / 2);
+            for bay in 0..self.bays.len() {
+                for chain in Vec::from_iter(self.bays[bay].leases.keys().copied()) {
+                    self.with_lease(world, bay, chain, Lease::tick)?;
+                }
             }
         }
         let mut probes = std::mem::take(&mut self.memory.probes);
@@ -331,8 +368,7 @@ impl Server {
                     self.memory.probes.insert(number, known.get(&number).copied().unwrap_or(new));
                 }
                 world.coverage.add(Path::LeaseHandedBack, !grant.withheld.is_empty());
-                return (0..self.bays.len())
-                    .try_for_each(|bay| self.apply(world, bay, &grant, asked + grant.lease));
+                return (0..self.bays.len()).try_for_each(|bay| self.apply(world, bay, &grant, asked));
             }
             Response::NameInUse(incarnation) if self.memory.applied.is_none() => {
                 self.memory.replaces = Some(incarnation)
@@ -345,31 +381,77 @@ impl Server {
         Ok(())
     }
 
-    fn apply(&mut self, world: &mut World, bay: usize, grant: &Grant, until: Moment) -> Result<(), String> {
+    fn apply(&mut self, world: &mut World, bay: usize, grant: &Grant, asked: Moment) -> Result<(), String> {
         let id = self.bays[bay].id();
         if self.bays[bay].has_failed {
             return Ok(());
         }
         for chain in &grant.chains {
-            if names(chain, id) || self.bay_with(id, chain.id).is_some() {
-                self.step(world, bay, chain.id, Event::Chain(chain.clone()))?;
+            if names(chain, id) || self.bays[bay].leases.contains_key(&chain.id) {
+                self.with_lease(world, bay, chain.id, |lease, now| {
+                    lease.hear(chain, now);
+                    Vec::new()
+                })?;
+                let applied = self.bays[bay].leases[&chain.id].0.chain().version;
+                world.coverage.add(Path::VersionDeferred, applied < chain.version);
             }
         }
-        for chain in self.bays[bay].target.replicas.keys().copied().collect::<Vec<_>>() {
-            let until = if grant.withheld.contains(&(id, chain)) { Moment::ZERO } else { until };
-            self.step(world, bay, chain, Event::Lease { until })?;
+        for chain in Vec::from_iter(self.bays[bay].leases.keys().copied()) {
+            let is_withheld = grant.withheld.contains(&(id, chain));
+            let renewal = if is_withheld { Renewal::WITHHELD } else { Renewal::of(grant, asked) };
+            self.bays[bay].leases.entry(chain).and_modify(|(_, last)| *last = renewal);
+            self.with_lease(world, bay, chain, |lease, now| {
+                lease.renew(renewal, now);
+                Vec::new()
+            })?;
         }
-        let Target { drive, replicas, .. } = &mut self.bays[bay].target;
+        let Bay { target: Target { drive, replicas, .. }, settling, .. } = &mut self.bays[bay];
         drive.age = DriveAge::of(id, &grant.volumes, replicas.values().map(|replica| replica.chain()));
+        if let Some(settled) =
+            settling.observe(Moment(world.now), drive.age.clone(), super::rollbacks::SETTLING_TIME)
+        {
+            drive.settled_age = settled;
+        }
         for &(_, chain) in grant.discard.iter().filter(|(target, _)| *target == id) {
-            world.coverage.add(Path::Discard, self.bays[bay].target.discard(chain));
+            if self.bays[bay].target.discard(chain) {
+                world.coverage.hit(Path::Discard);
+                self.bays[bay].leases.remove(&chain);
+            }
             self.changed.push(chain);
         }
         Ok(())
     }
 
+    /// Changes a replica's lease, sends the messages that result, and passes the lease on to the replica. Returns whether
+    /// the chain's version has changed.
+    fn with_lease(
+        &mut self,
+        world: &mut World,
+        bay: usize,
+        id: ChainId,
+        change: impl FnOnce(&mut Lease, Moment) -> Vec<(Member, Envelope)>,
+    ) -> Result<bool, String> {
+        let (node, target, started) = (self.node(), self.bays[bay].id(), self.memory.started);
+        let new = || (Lease::new(target, started), Renewal::WITHHELD);
+        let (lease, _) = self.bays[bay].leases.entry(id).or_insert_with(new);
+        let before = (lease.chain().version, lease.until());
+        for (to, envelope) in change(lease, world.clock(node)) {
+            world.send(node, Node::server_at(to.address), Packet::Peer(envelope, Default::default()));
+        }
+        let (chain, until) = (lease.chain().clone(), lease.until());
+        if chain.version > before.0 {
+            self.step(world, bay, id, Event::Chain(Chain::clone(&chain)))?;
+        }
+        if (chain.version, until) != before {
+            self.step(world, bay, id, Event::Lease { until })?;
+            self.changed.extend(self.bays[bay].is_on_promises(id, world.clock(node)).then_some(id));
+        }
+        Ok(chain.version > before.0)
+    }
+
     fn step(&mut self, world: &mut World, bay: usize, chain: ChainId, event: Event) -> Result<(), String> {
         let disk_lag = world.scenario.disk_lag * self.bays[bay].slowness();
+        let is_on_promises = self.bays[bay].is_on_promises(chain, world.clock(self.node()));
         let (node, target) = (self.node(), &mut self.bays[bay].target);
         let (now, is_write) = (world.clock(node), matches!(event, Event::Write { .. }));
         for output in target.step(&mut world.ledger, now, chain, event)? {
@@ -391,9 +473,16 @@ impl Server {
                                 world.seen.entry((chain, copy.state.version)).or_default();
                             }
                         }
+                        Err(Refusal::Unavailable) if world.forbids_refusals => {
+                            return Err(format!(
+                                "{} refuses a request, and only the managers have failed",
+                                target.drive.id
+                            ));
+                        }
                         Err(_) => {}
                     }
                     if let Ok(Answer::Served(version, _) | Answer::Written(version)) = reply {
+                        world.coverage.add(Path::ServedOnPromises, is_on_promises);
                         // Like a write that was only read, a fence on one copy goes if the operator trusts another.
                         let is_alone = target.replicas[&chain].chain().members.len() == 1;
                         let mut fences =

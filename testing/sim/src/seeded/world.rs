@@ -133,6 +133,8 @@ pub struct World {
     pub acknowledged_at: BTreeMap<(ChainId, Version), u64>,
     /// Whether faults are on.
     pub is_stormy: bool,
+    /// The only fault is one through which every replica must keep a lease.
+    pub forbids_refusals: bool,
     /// For each server, whether its link loses so many packets that data hardly gets through.
     pub bad_links: [bool; MAX_SERVERS],
     /// Two servers that lose as many packets to each other, and none to the rest.
@@ -155,7 +157,9 @@ impl World {
         let mut dice = Dice(Dice(seed).roll());
         Self {
             now: Duration::ZERO,
-            scenario: if seed < FIRST_OUTAGE_SEED {
+            scenario: if seed >= super::FIRST_PROMISE_SEED {
+                Scenario::draw_with_promises(&mut dice)
+            } else if seed < FIRST_OUTAGE_SEED {
                 Scenario::draw(&mut dice)
             } else if seed < FIRST_AFTERMATH_SEED {
                 Scenario::draw_outage(&mut dice)
@@ -164,7 +168,7 @@ impl World {
             } else if seed < super::FIRST_ROLLBACK_SEED {
                 Scenario::draw_corruption(&mut dice)
             } else {
-                Scenario::draw_rollback(&mut dice)
+                Scenario::draw_rollback(&mut dice, seed >= super::FIRST_SETTLING_SEED)
             },
             dice,
             coverage: Coverage::default(),
@@ -172,6 +176,7 @@ impl World {
             seen: BTreeMap::new(),
             acknowledged_at: BTreeMap::new(),
             is_stormy: false,
+            forbids_refusals: false,
             bad_links: Default::default(),
             bad_path: None,
             full_links: Default::default(),

@@ -53,6 +53,7 @@ impl Messages {
             .with::<storage::Request>("lane-request")
             .with::<storage::Response>("lane-response")
             .with::<catena_storage::PeerData>("lane-peer-data")
+            .with::<catena_storage::PeerBytes>("lane-peer-bytes")
             .with::<catena_storage::PeerAck>("lane-peer-ack")
             .with::<catena_client::ProxyRequest>("proxy-request")
             .with::<catena_client::ProxyReply>("proxy-reply")

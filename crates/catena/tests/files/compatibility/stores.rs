@@ -167,6 +167,36 @@ fn the_drive_stores_and_backup_of_level_5_are_read_correctly() {
     start_and_restore(FormatLevel(5));
 }
 
+#[test]
+fn the_drive_stores_and_backup_of_level_6_are_read_correctly() {
+    start_and_restore(FormatLevel(6));
+}
+
+/// Level 1 has no hashes, so only a comparison of the copies could show a lost write. The recording has one copy, so a
+/// corrupt block stands for that.
+#[test]
+fn blocks_without_hashes_are_all_read_before_finalising() {
+    for is_damaged in [false, true] {
+        let unpack = |root: &Path| {
+            unpack(FormatLevel(1), root)?;
+            let path = root.join("data/storage-0/drive-0/data-0");
+            let mut data = fs::read(&path)?;
+            data[CHUNK / 2] ^= u8::from(is_damaged);
+            Ok(fs::write(path, data)?)
+        };
+        let cluster = Cluster(ScratchLab::up_from(env!("CARGO_BIN_EXE_catena"), &options(), unpack).unwrap());
+        let mut catena = Command::new(env!("CARGO_BIN_EXE_catena"));
+        let output = catena.args(["upgrade", "finalise"]).arg(cluster.directory().root()).output().unwrap();
+        let is_refused = String::from_utf8_lossy(&output.stderr).contains("some chunks are corrupt");
+        assert_eq!((is_refused, output.status.success()), (is_damaged, !is_damaged), "{output:?}");
+        let level = if is_damaged { FormatLevel(5) } else { FormatLevel::NEWEST };
+        assert_eq!(cluster.status().unwrap().releases.format_level, level);
+        if !is_damaged {
+            check(&cluster);
+        }
+    }
+}
+
 fn start_and_restore(level: FormatLevel) {
     let unpack = |root: &Path| unpack(level, root);
     let cluster = Cluster(ScratchLab::up_from(env!("CARGO_BIN_EXE_catena"), &options(), unpack).unwrap());

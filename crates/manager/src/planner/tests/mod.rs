@@ -5,6 +5,8 @@ mod cluster;
 mod failures;
 mod outages;
 mod placement;
+#[cfg(debug_assertions)]
+mod promises;
 mod repair;
 mod restarts;
 mod restores;

@@ -1,7 +1,9 @@
 //! Chains that lose all their members: what they wait for, and what the operator can bring them back from.
 
-use catena_types::heartbeat::{BayInfo, NewestVersions, Note, TargetReport};
-use catena_types::{ChainId, ChainVersion, JoinStage, StagedVersions, Version};
+use std::collections::BTreeSet;
+
+use catena_types::heartbeat::{BayInfo, Lineage, NewestVersions, Note, TargetReport};
+use catena_types::{ChainId, ChainVersion, DriveAge, JoinStage, StagedVersions, Version};
 use catena_wire::manager::{Admin, Resolution, Response, UnprovenChain};
 
 use super::cluster::{Cluster, State};
@@ -234,6 +236,7 @@ fn restart_damaged(
         damaged: Some(drive.id),
         newest: newest.clone(),
         is_unreadable: false,
+        is_opening: false,
     };
     cluster.nodes[index].heartbeat.unusable = (0..).zip(&drives).map(bay).collect();
     cluster.restart(index);
@@ -509,21 +512,19 @@ fn a_drive_that_the_backup_does_not_know_proves_nothing_after_a_reboot() {
 
 #[test]
 fn a_drive_that_was_reopened_while_the_table_was_lost_proves_nothing() {
-    for is_previous_release in [false, true] {
-        let (mut cluster, [head, ..]) = with_members(3);
-        let backup = cluster.back_up();
-        for drive in &mut cluster.nodes[head].heartbeat.targets {
-            drive.open_sequence += 1;
-            drive.continuity_token += 1;
-            drive.commit_sequence_at_open = drive.commit_sequence;
-            drive.was_granted = (!is_previous_release).then_some(false);
-        }
-        let rebuild = cluster.rebuild(backup);
-        cluster.set((0..3).filter(|&index| index != head), State::Killed);
-        cluster.restore(rebuild);
-        cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [head]);
-        assert_waits(&mut cluster);
+    let (mut cluster, [head, ..]) = with_members(3);
+    let backup = cluster.back_up();
+    for drive in &mut cluster.nodes[head].heartbeat.targets {
+        drive.open_sequence += 1;
+        drive.continuity_token += 1;
+        drive.commit_sequence_at_open = drive.commit_sequence;
+        drive.was_granted = Some(false);
     }
+    let rebuild = cluster.rebuild(backup);
+    cluster.set((0..3).filter(|&index| index != head), State::Killed);
+    cluster.restore(rebuild);
+    cluster.until(seconds(10), |cluster| cluster.members(CHAIN) == [head]);
+    assert_waits(&mut cluster);
 }
 
 #[test]
@@ -738,9 +739,54 @@ fn a_former_holder_that_was_resynced_earlier_is_no_old_copy() {
     cluster.note(last, CHAIN, Note::BlockedByHeirs);
     cluster.until(ms(200), |cluster| cluster.heirs(CHAIN).is_empty());
     cluster.fail_over(true);
+    let record = &cluster.planner.table[CHAIN].record;
+    let stored = BTreeSet::from_iter(record.former_holders().map(|target| {
+        let incarnation = cluster.planner.fleet.targets[&target].record.drive_incarnation;
+        assert_eq!(record.incarnation_of_former_holder(target), incarnation);
+        incarnation
+    }));
+    assert!(stored.last() > Some(&0), "the resynced drive is no former holder");
     reboot(&mut cluster, last);
     assert_waits(&mut cluster);
     reboot(&mut cluster, resynced);
     cluster.until(seconds(60), |cluster| cluster.takes_writes(CHAIN));
     assert_eq!(cluster.chain(CHAIN).version.last_rollback(), None);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn an_unproven_chain_is_settled_as_far_as_its_best_member_that_is_no_old_copy() {
+    let _open = catena_types::Gate::SettledFiles.open_in_test();
+    let age = |revision| {
+        let recorded_at = [(0, Lineage { lineage_id: 1, revision })].into_iter().collect();
+        Some(DriveAge { recorded_at, member_of: vec![CHAIN] })
+    };
+    let save = |cluster: &mut Cluster, server: usize, settled| {
+        for drive in &mut cluster.nodes[server].heartbeat.targets {
+            (drive.age, drive.settled_age) = (age(900), age(settled));
+        }
+    };
+    let settled = |cluster: &Cluster| cluster.planner.settled(0, &[CHAIN])[0].2;
+    for (restart, expected) in [(reboot as fn(&mut Cluster, usize), 200), (lose_writes, 100)] {
+        let (mut cluster, [head, middle, tail]) = with_members(3);
+        let finalise = Admin::Finalise(catena_types::FormatLevel::NEWEST);
+        cluster.until(seconds(60), |cluster| cluster.planner.admin(&finalise, cluster.now) == Response::Done);
+        cluster.set(0..3, State::Killed);
+        save(&mut cluster, head, 100);
+        save(&mut cluster, middle, 200);
+        reboot(&mut cluster, head);
+        restart(&mut cluster, middle);
+        assert_waits(&mut cluster);
+        cluster.fail_over(true);
+        assert_eq!(settled(&cluster), expected);
+
+        // What a drive saves after the power cut says nothing of the writes that it lost then.
+        save(&mut cluster, head, 800);
+        reboot(&mut cluster, head);
+        assert_waits(&mut cluster);
+        assert_eq!(settled(&cluster), expected);
+        reboot(&mut cluster, tail);
+        cluster.until(seconds(60), |cluster| cluster.takes_writes(CHAIN));
+        assert_eq!(settled(&cluster), 0);
+    }
 }

@@ -66,6 +66,26 @@ fn a_chain_that_a_call_is_stuck_on_is_changed_in_the_first_of_several_commits() 
 }
 
 #[test]
+fn the_first_commit_after_a_death_is_short() {
+    let mut cluster = in_racks(6, 2, 36);
+    let before = cluster.planner.table(u64::MAX).revision;
+    cluster.set(0..2, State::Killed);
+    cluster.until(seconds(3), |cluster| cluster.planner.table(u64::MAX).revision > before);
+    assert_eq!(cluster.planner.changed_since(before).len(), crate::planner::SHORT_BATCH_RECORDS);
+}
+
+#[test]
+fn a_status_looks_only_at_the_chains_of_a_silent_server_and_counts_all() {
+    let mut cluster = Cluster::of(12);
+    assert_eq!(cluster.planner.unusual_chains().len(), 0);
+    cluster.set([2], State::Killed);
+    cluster.until(seconds(2), |cluster| cluster.status().chains.degraded > 0);
+    let (hit, chains) = (cluster.memberships(2), cluster.status().chains);
+    assert_eq!(cluster.planner.unusual_chains().len(), hit);
+    assert_eq!((chains.degraded, chains.healthy), (hit as u32, chains.total - hit as u32));
+}
+
+#[test]
 fn a_cluster_forms_once_it_has_enough_domains_and_arrivals_have_settled() {
     let mut cluster = Cluster::empty(Settings::default());
     for domain in ["a", "a", "b"] {
@@ -80,6 +100,26 @@ fn a_cluster_forms_once_it_has_enough_domains_and_arrivals_have_settled() {
     }
     cluster.until_replicated(seconds(2));
     assert_eq!(cluster.chains().len(), 64);
+}
+
+#[test]
+fn the_spellings_of_one_rack_are_one_failure_domain() {
+    let mut cluster = Cluster::empty(Settings::default());
+    for domain in ["rack-1", "rack-1 ", "Rack-1"] {
+        cluster.add(domain, 1);
+    }
+    cluster.run(seconds(10));
+    assert!(cluster.status().warnings[0].contains("and 1 are up"));
+    for domain in ["rack-2", "rack-3", "RACK_01"] {
+        cluster.add(domain, 1);
+    }
+    cluster.until_replicated(seconds(20));
+    cluster.restart(2);
+    cluster.until_replicated(seconds(20));
+    for chain in cluster.chains() {
+        let members = cluster.members(chain.id);
+        assert!(members.contains(&3) && members.contains(&4), "{members:?}");
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catena_types::heartbeat::{Note, ReplicaNote};
+use catena_types::heartbeat::{BayInfo, Note, ReplicaNote};
 use catena_types::{Chain, ChainId, ChainVersion, JoinStage};
 use catena_wire::manager::{ActivityKind, Admin, Response, TargetState};
 
@@ -40,6 +40,29 @@ fn a_dead_server_is_waited_for_and_then_rebuilt_across_the_fleet() {
     let spares: BTreeSet<usize> = joiners.map(|joiner| cluster.owner(joiner.member.target)).collect();
     assert_eq!(spares.len(), 11);
     cluster.until_replicated(seconds(5));
+}
+
+#[test]
+fn drives_that_are_slow_to_open_after_a_reboot_are_awaited_longer_but_not_for_ever() {
+    let mut cluster = with_large_chains(12);
+    let heartbeat = &mut cluster.nodes[2].heartbeat;
+    let (directory, problem, damaged, newest) = Default::default();
+    heartbeat.unusable = vec![BayInfo {
+        number: 0,
+        directory,
+        problem,
+        damaged,
+        newest,
+        is_unreadable: false,
+        is_opening: true,
+    }];
+    heartbeat.targets.clear();
+    cluster.restart(2);
+    cluster.run(seconds(75));
+    assert!(
+        cluster.status().chains.degraded > 0 && cluster.chains().iter().all(|chain| chain.joiner.is_none())
+    );
+    cluster.until_replicated(seconds(20));
 }
 
 #[test]

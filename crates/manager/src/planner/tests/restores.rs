@@ -102,20 +102,6 @@ fn a_chain_with_writes_from_a_version_that_no_drive_remembers_is_compared_before
 }
 
 #[test]
-fn a_server_of_the_previous_release_is_heard_although_it_lists_no_chains_for_a_failed_drive() {
-    let mut cluster = Cluster::of(3);
-    cluster.set([0], State::Paused);
-    let backup = cluster.back_up();
-    let (mut rebuild, mut heartbeat) = (cluster.rebuild(backup), cluster.compose(0));
-    heartbeat.targets[0].failure = Some("dead".into());
-    assert!(!rebuild.hear(&heartbeat));
-    heartbeat.targets[1].chains = Some(Vec::new());
-    assert!(rebuild.hear(&heartbeat));
-    assert_eq!(Vec::from_iter(rebuild.missing_drives().iter().map(|it| it.drive_number)), [Some(0)]);
-    assert_eq!(rebuild.missing(), ["storage-0".to_owned()].into());
-}
-
-#[test]
 fn a_drive_moves_while_its_old_server_runs_and_a_restore_leaves_it_there() {
     let mut cluster = Cluster::of(4);
     cluster.nodes[3].heartbeat.targets[1].failure = Some("it was pulled".into());
@@ -131,13 +117,12 @@ fn a_drive_moves_while_its_old_server_runs_and_a_restore_leaves_it_there() {
 }
 
 #[test]
-fn a_drive_that_has_had_a_grant_stays_a_member_if_it_says_so_or_the_backup_does() {
+fn a_drive_that_has_had_a_grant_stays_a_member() {
     let mut cluster = Cluster::of(3);
     let backup = cluster.back_up();
     cluster.nodes[0].heartbeat.targets.iter_mut().for_each(|drive| drive.continuity_token += 1);
     cluster.restart(0);
     cluster.run(seconds(30));
-    cluster.nodes[1].heartbeat.targets.iter_mut().for_each(|drive| drive.was_granted = None);
     let (latest, rebuild) = (members(&cluster), cluster.rebuild(backup));
     cluster.restore(rebuild);
     let restored = cluster.chains();

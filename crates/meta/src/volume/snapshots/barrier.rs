@@ -9,15 +9,15 @@
 //! This is the one case in which a waiting call holds something. It cannot deadlock, because no client needs a new
 //! lease or entry in order to answer a recall. A barrier is not stored: after a failover, the retried call begins again.
 
-use std::collections::BTreeMap;
-use std::mem::replace;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use catena_types::{ClientId, InodeId, Moment};
-use catena_wire::meta::{Error, Kind, Operation, VolumeId, Want};
+use catena_wire::meta::{Error, Kind, MAX_OMISSIONS, Name, Operation, VolumeId, Want};
 
 use super::changed_entries;
-use crate::tree::{MemberSet, Taint, Tree};
+use crate::tree::{MemberSet, Omissions, Taint, Tree};
 use crate::volume::waiters::Waiter;
 use crate::volume::{Attempt, AttemptError, Volume};
 
@@ -32,6 +32,9 @@ const MAX_REPAIRS_AT_ONCE: usize = 256;
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 /// Each change to an entry is checked against every barrier.
 const MAX_BARRIERS: usize = 64;
+
+/// The most paths that a walk keeps. Finding another takes a second walk, during which the volume answers nobody.
+const MAX_PATHS: usize = 64 * MAX_OMISSIONS;
 
 /// The client and the sequence number of a call that creates a snapshot.
 type CallId = (ClientId, u64);
@@ -54,13 +57,23 @@ struct Barrier {
     /// The directories that have yet to be read, each with the cookie to go on from.
     unread: Vec<(InodeId, u64)>,
     has_recalled_readers: bool,
+    /// Of the members that may turn out to be incomplete. Files do not know their parents.
+    paths: BTreeMap<InodeId, Name>,
 }
 
 impl Barrier {
     fn new(root: InodeId, began: Moment) -> Self {
         let mut members = MemberSet::default();
         members.insert(root);
-        Self { root, began, walked: began, members, unread: vec![(root, 0)], has_recalled_readers: false }
+        Self {
+            root,
+            began,
+            walked: began,
+            members,
+            unread: vec![(root, 0)],
+            has_recalled_readers: false,
+            paths: BTreeMap::new(),
+        }
     }
 
     fn walk_one_step(&mut self, tree: &Tree, budget: usize) -> Result<(), Error> {
@@ -72,6 +85,12 @@ impl Barrier {
                     return Err(Error::SnapshotCrossesVolumes);
                 }
                 self.members.insert(link.inode);
+                let is_at_risk =
+                    tree.write_epochs.contains_key(&link.inode) || tree.sync_states.contains_key(&link.inode);
+                if is_at_risk && self.paths.len() < MAX_PATHS {
+                    self.paths
+                        .insert(link.inode, tree.relative_to(self.root, tree.path(directory, &link.name)));
+                }
                 self.unread.extend((link.kind == Kind::Directory).then_some((link.inode, 0)));
                 cost += 1;
                 if cost >= budget {
@@ -128,11 +147,13 @@ impl Volume {
         if barrier.unread.is_empty() { Ok(barrier.members.count()) } else { Err(self.wait_for_time()) }
     }
 
-    /// Succeeds once no member has a write epoch or an unwritten append. Recalls all their writers at once.
-    pub(super) fn quiesce_members(&mut self, waiter: &Waiter) -> Attempt {
+    /// Succeeds once no member has a write epoch or an unwritten append, but for those that are `left_out`. Recalls all their
+    /// writers at once.
+    pub(super) fn quiesce_members(&mut self, waiter: &Waiter, left_out: &BTreeSet<InodeId>) -> Attempt {
         let call = call_of(waiter);
         let appended = self.tree.appending.keys().filter(|&&inode| self.backlogs.is_pending(inode));
-        let written = self.tree.write_epochs.keys().chain(appended).copied();
+        let written =
+            self.tree.write_epochs.keys().chain(appended).copied().filter(|it| !left_out.contains(it));
         let is_in_use =
             |&inode: &InodeId| self.tree.is_being_written(inode) || self.backlogs.is_pending(inode);
         let (in_use, mut unrepaired): (Vec<_>, Vec<_>) =
@@ -154,27 +175,45 @@ impl Volume {
                 Err(failure) => return Err(failure),
             }
         }
-        result
+        result.and_then(|()| self.await_members_followers(waiter, left_out))
     }
 
-    /// Whether [`Self::quiesce_members`] would take a write lease or appends from a session that has expired, and may yet
-    /// return. Even with every write synced, that would drop the stores to its mappings, and fail its descriptors.
-    pub(super) fn has_member_with_expired_writer(&self, waiter: &Waiter) -> bool {
+    /// A snapshot shows its files' sizes, so it waits for their followers as a `stat` does. The barrier keeps those sizes still.
+    fn await_members_followers(&mut self, waiter: &Waiter, left_out: &BTreeSet<InodeId>) -> Attempt {
+        let barrier = &self.barriers.current[&call_of(waiter)];
+        let is_taken = |inode: &InodeId| barrier.covers(*inode) && !left_out.contains(inode);
+        let mut is_any_behind = false;
+        for inode in Vec::from_iter(self.followers.keys().copied().filter(is_taken)) {
+            is_any_behind |= self.await_followers(waiter, inode, u64::MAX).is_err();
+        }
+        // Parked on a file, the call could keep a follower from fetching its size.
+        if is_any_behind { Err(self.wait_for_time()) } else { Ok(()) }
+    }
+
+    /// The files on which [`Self::quiesce_members`] would take a write lease or appends from a session that has expired, and may
+    /// yet return. Even with every write synced, that would drop the stores to its mappings, and fail its descriptors.
+    pub(super) fn members_with_expired_writers(&self, waiter: &Waiter) -> BTreeSet<InodeId> {
         let is_at_risk = |&&(inode, client): &&(InodeId, ClientId)| {
             self.tree.is_expired(client) && self.barriers.current[&call_of(waiter)].covers(inode)
         };
-        let mut appenders = self.tree.early_appends.keys().filter(is_at_risk);
-        self.tree.writers.iter().any(|writer| is_at_risk(&writer))
-            || appenders.any(|&(inode, client)| {
-                self.backlogs.is_pending(inode) && self.may_have_early_appends(inode, client)
-            })
+        let appenders = self.tree.early_appends.keys().filter(is_at_risk).filter(|&&(inode, client)| {
+            self.backlogs.is_pending(inode) && self.may_have_early_appends(inode, client)
+        });
+        self.tree.writers.iter().filter(is_at_risk).chain(appenders).map(|&(inode, _)| inode).collect()
     }
 
     /// For the call that has the barrier, in the attempt that ends the call.
-    pub(super) fn take_members(&mut self, waiter: &Waiter) -> MemberSet {
-        std::mem::take(
-            &mut self.barriers.current.get_mut(&call_of(waiter)).expect("the call has the barrier").members,
-        )
+    pub(super) fn take_members(
+        &mut self,
+        waiter: &Waiter,
+        left_out: &BTreeSet<InodeId>,
+    ) -> (MemberSet, Omissions) {
+        let barrier = self.barriers.current.get_mut(&call_of(waiter)).expect("the call has the barrier");
+        let (root, mut members, paths) = (barrier.root, take(&mut barrier.members), take(&mut barrier.paths));
+        left_out.iter().for_each(|&file| members.remove(file));
+        let with_dropped_writes =
+            self.files_with_dropped_writes().filter(|&it| members.contains(it)).collect();
+        (members, self.describe_omissions(root, (left_out, with_dropped_writes), paths))
     }
 
     /// Ends the barrier if it belongs to this call, which is being answered.

@@ -48,6 +48,7 @@ impl Volume {
             self.set_locks(inode, Vec::new());
         }
         self.change(Change::Snapshot { id, snapshot: Some(Snapshot { is_deleted: true, ..snapshot }) });
+        self.forget_omissions(id);
         // Only a damaged log lacks the entry.
         if self.tree.find(container, name).is_some() {
             self.set_entry((container, name), None);

@@ -11,17 +11,21 @@
 //!
 //! Invariants:
 //! - A snapshot is taken in one attempt, in which no member has a write epoch or an unwritten append. So it holds every
-//!   write that has returned, and every later write epoch is above its `frozen_below`.
+//!   write that has returned, except in the files that its `omissions` name, and every later write epoch is above its
+//!   `frozen_below`.
 //! - A version is logged in the same group as the change that it preserves from, and ahead of it.
 //! - No ordinary call changes a view or a container.
 
 mod barrier;
 mod deletion;
 mod grafts;
+mod omissions;
 mod restoring;
 mod schedules;
 mod space;
 mod views;
+
+use std::collections::BTreeSet;
 
 use catena_types::{Era, Feature, InodeId};
 use catena_wire::meta::{
@@ -31,6 +35,7 @@ use catena_wire::meta::{
 
 pub use self::barrier::Barriers;
 pub use self::deletion::Deletion;
+pub use self::omissions::OmissionsById;
 pub use self::schedules::Scheduler;
 pub use self::views::ViewPages;
 use super::namespace::position;
@@ -51,17 +56,6 @@ impl Tree {
             }
             _ => attributes,
         }
-    }
-
-    pub(super) fn list_snapshots(&self, directory: InodeId) -> Result<Reply, Error> {
-        self.directory(directory)?;
-        let snapshots =
-            self.container_of(directory).into_iter().flat_map(|it| self.snapshots.in_container(it));
-        let describe = |(_, snapshot): (u64, &Snapshot)| {
-            let &Snapshot { ref name, root, created, inodes, .. } = snapshot;
-            SnapshotInfo { name: name.clone(), root, created, inodes }
-        };
-        Ok(Reply::Snapshots(snapshots.map(describe).collect()))
     }
 
     /// Only a live directory's owner, or root, may create and delete its snapshots.
@@ -154,6 +148,18 @@ fn changed_entries(operation: &Operation) -> impl Iterator<Item = (InodeId, &[u8
 }
 
 impl Volume {
+    pub(super) fn list_snapshots(&self, directory: InodeId) -> Result<Reply, Error> {
+        self.tree.directory(directory)?;
+        let container = self.tree.container_of(directory);
+        let snapshots = container.into_iter().flat_map(|it| self.tree.snapshots.in_container(it));
+        let describe = |(id, snapshot): (u64, &Snapshot)| {
+            let &Snapshot { ref name, root, created, inodes, .. } = snapshot;
+            let incomplete_files = self.omissions_of(id).map_or(0, |it| it.count);
+            SnapshotInfo { name: name.clone(), root, created, inodes, incomplete_files }
+        };
+        Ok(Reply::Snapshots(snapshots.map(describe).collect()))
+    }
+
     pub(super) fn create_snapshot(
         &mut self,
         waiter: &Waiter,
@@ -178,17 +184,21 @@ impl Volume {
         if !Era::has_spare_numbers(self.tree.next_number, inodes) {
             return Err(Error::VolumeFull.into());
         }
-        // Nobody has asked for a scheduled snapshot, so it is tried again later rather than cost a host its writes.
-        if waiter.is_scheduled && self.has_member_with_expired_writer(waiter) {
+        // Nobody has asked for a scheduled snapshot, so it must not cost a host its writes.
+        let left_out =
+            if waiter.is_scheduled { self.members_with_expired_writers(waiter) } else { BTreeSet::new() };
+        // A later leader could take a snapshot without those files for complete, so the schedule tries again later.
+        if !left_out.is_empty() && !self.tree.format_level.allows(Feature::SnapshotOmissions) {
             return Err(Error::SnapshotTimedOut.into());
         }
         let container = self.tree.container_of(directory);
         let recalled = self.recall_for(&[container.unwrap_or(directory)], &[]);
-        self.quiesce_members(waiter).and(recalled)?;
+        self.quiesce_members(waiter, &left_out).and(recalled)?;
 
-        let members = self.take_members(waiter);
+        let (members, omissions) = self.take_members(waiter, &left_out);
         let container = container.unwrap_or_else(|| self.create_container(directory));
-        let root = self.store_snapshot(directory, container, name, members);
+        let (id, root) = self.store_snapshot(directory, container, name, members);
+        self.record_omissions(id, omissions);
         self.set_entry((container, name), Some((root, Kind::Directory)));
         Ok(())
     }
@@ -258,14 +268,14 @@ impl Volume {
         inode
     }
 
-    /// Returns the snapshot's root.
+    /// Returns the snapshot's ID and its root.
     fn store_snapshot(
         &mut self,
         directory: InodeId,
         container: InodeId,
         name: &[u8],
         members: MemberSet,
-    ) -> InodeId {
+    ) -> (u64, InodeId) {
         let (id, inodes) = (self.next_number(), members.count());
         let first_view = self.settings.volume.inode(self.tree.next_number);
         self.tree.next_number += inodes;
@@ -285,6 +295,6 @@ impl Volume {
             is_deleted: false,
         };
         self.change(Change::Snapshot { id, snapshot: Some(snapshot) });
-        root
+        (id, root)
     }
 }

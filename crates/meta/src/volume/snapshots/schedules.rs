@@ -7,6 +7,7 @@
 //! Invariants:
 //! - A run that cannot take its snapshot deletes none.
 //! - Retention goes by count, so neither an outage nor a wrong clock can expire all of a schedule's snapshots.
+//! - While a file is [left out](super::omissions), the last snapshot that has it stays, in addition to that count.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -19,7 +20,7 @@ use catena_wire::meta::{
 };
 
 use super::barrier::BARRIER_TIMEOUT;
-use crate::tree::{Change, StoredSchedule};
+use crate::tree::{Change, Snapshot, StoredSchedule};
 use crate::volume::waiters::Waiter;
 use crate::volume::{Attempt, Volume};
 
@@ -48,6 +49,11 @@ struct Run {
     called_at: Option<Moment>,
 }
 
+/// How the names of a schedule's snapshots begin.
+fn prefix_of(interval_seconds: u32) -> String {
+    format!("every-{}-", Schedule { interval_seconds, keep: 0 }.interval())
+}
+
 impl Scheduler {
     pub fn failing_count(&self) -> u64 {
         self.failures.len() as u64
@@ -64,6 +70,37 @@ impl Volume {
         Err(format!(
             "{failing} of {all} schedules fail, such as that of the directory with inode {directory}: {reason}"
         ))
+    }
+
+    /// Describes one of the schedules whose newest snapshot is incomplete, if there is any.
+    pub fn check_scheduled_snapshots(&self) -> Result<(), String> {
+        if self.tree.snapshots.omissions.is_empty() && self.unstored_omissions.is_empty() {
+            return Ok(());
+        }
+        let Some(snapshot) =
+            self.tree.snapshots.schedules.keys().find_map(|&key| self.incomplete_snapshot(key))
+        else {
+            return Ok(());
+        };
+        let path = self.settings.volume.list_path(&self.tree.path(snapshot.container, &snapshot.name));
+        Err(format!(
+            "{path} lacks writes that were dropped or are on a silent host; 'catena snapshot list' names the files"
+        ))
+    }
+
+    fn incomplete_snapshot(&self, key: Key) -> Option<&Snapshot> {
+        let (id, newest) = self.snapshots_of_schedule(key).last()?;
+        self.omissions_of(id).map(|_| newest)
+    }
+
+    /// Oldest first, with their IDs.
+    fn snapshots_of_schedule(
+        &self,
+        (directory, interval_seconds): Key,
+    ) -> impl Iterator<Item = (u64, &Snapshot)> {
+        let (container, prefix) = (self.tree.container_of(directory), prefix_of(interval_seconds));
+        let all = container.into_iter().flat_map(|it| self.tree.snapshots.in_container(it));
+        all.filter(move |(_, snapshot)| snapshot.name.starts_with(prefix.as_bytes()))
     }
 
     /// Adds or changes a schedule, or removes it if it keeps nothing. No snapshot goes until its next run.
@@ -108,6 +145,7 @@ impl Volume {
             schedule: Schedule { interval_seconds: key.1, keep },
             due: Timestamp { seconds: due, nanoseconds: 0 },
             failure: self.scheduler.failures.get(key).map(|(reason, _)| reason.clone()),
+            incomplete_snapshot: self.incomplete_snapshot(*key).map(|it| it.name.clone()),
         };
         Ok(Reply::Schedules(self.schedules_of(directory).map(describe).collect()))
     }
@@ -192,17 +230,20 @@ impl Volume {
     /// `None` once the run is complete.
     fn next_operation(&self, run: Run, keep: u32) -> Option<Operation> {
         let ((directory, interval_seconds), requester) = (run.key, Requester::ROOT);
-        let prefix = format!("every-{}-", Schedule { interval_seconds, keep }.interval());
         if !run.has_snapshot {
             let start = Timestamp { seconds: run.start, nanoseconds: 0 }.to_string().replace(':', "");
-            return Some(Operation::CreateSnapshot { directory, name: (prefix + &start).into(), requester });
+            return Some(Operation::CreateSnapshot {
+                directory,
+                name: (prefix_of(interval_seconds) + &start).into(),
+                requester,
+            });
         }
-        let snapshots = self.tree.snapshots.in_container(self.tree.container_of(directory)?);
-        let names = snapshots.map(|(_, snapshot)| &snapshot.name);
-        let own = Vec::from_iter(names.filter(|name| name.starts_with(prefix.as_bytes())));
-        (own.len() > keep as usize).then(|| Operation::DeleteSnapshot {
+        let own = Vec::from_iter(self.snapshots_of_schedule(run.key).map(|(id, _)| id));
+        let needed = self.last_holders_of_left_out(&own);
+        let oldest = own[..own.len().saturating_sub(keep as usize)].iter().find(|id| !needed.contains(id))?;
+        Some(Operation::DeleteSnapshot {
             directory,
-            name: own[0].clone(),
+            name: self.tree.snapshots.table[oldest].name.clone(),
             requester,
         })
     }

@@ -102,6 +102,7 @@ impl Volume {
             is_executed: false,
             rewritten_size: 0,
             unconfirmed_from: None,
+            last_write: None,
             unsynced: Default::default(),
         })
     }

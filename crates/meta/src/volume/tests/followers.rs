@@ -156,3 +156,35 @@ fn a_reader_of_a_new_size_waits_for_the_other_followers() {
     assert!(rig.answer(new).is_some());
     assert_eq!(unconfirmed(&mut rig), [None, None]);
 }
+
+#[test]
+fn a_reader_waits_for_an_owner_that_follows() {
+    let mut rig = Rig::new();
+    let inode = rig.make_owned(B, "file").inode;
+    rig.info(B, Operation::FollowSize { inode });
+    let owned = rig.info(B, acquire(inode, Want::Own));
+    rig.call(B, commit(&owned, CHUNK, AfterCommit::Keep)).unwrap();
+    rig.notices(B);
+    rig.peer(B).behaviour = Behaviour::Manual;
+    let reader = rig.send(C, Operation::AwaitFollowers { inode, size: CHUNK });
+    assert!(rig.answer(reader).is_none());
+    confirm(&mut rig, B, true);
+    assert!(rig.answer(reader).is_some());
+}
+
+#[test]
+fn a_follower_is_told_once_that_the_file_was_cut() {
+    let mut rig = Rig::new();
+    let inode = rig.make_written("file", 2 * CHUNK);
+    rig.info(B, Operation::FollowSize { inode });
+    rig.call(A, truncate(inode, CHUNK)).unwrap();
+    rig.notices(B);
+    rig.peer(B).behaviour = Behaviour::Manual;
+    for expected in [true, false] {
+        rig.send(A, Operation::AnnounceSize { inode, end: None });
+        let notices = rig.notices(B);
+        let [Notice::SizeChanged { serial, was_cut, .. }] = notices[..] else { panic!("{notices:?}") };
+        assert_eq!(was_cut, expected);
+        rig.call(B, Operation::ConfirmSize { inode, query: serial, follows: true }).unwrap();
+    }
+}

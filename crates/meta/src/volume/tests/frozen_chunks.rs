@@ -280,3 +280,20 @@ fn a_tail_that_cannot_be_trimmed_stays_dirty_across_owners_and_leaders() {
     end_job(&mut rig, Ok([Run::single(1, copy)].into_iter().collect()));
     assert!(!info(rig.wait(own, 4 * TICK).unwrap()).has_dirty_tail);
 }
+
+#[test]
+fn a_copy_whose_chain_is_rolled_back_before_it_is_bound_is_in_doubt() {
+    use catena_types::{ChainRollbacks, ChainVersion, Rollback};
+    let mut rig = Rig::new();
+    let (inode, _, frozen) = frozen_file(&mut rig);
+    rig.call(A, truncate(inode, CHUNK + 4)).unwrap();
+    rig.send(A, acquire(inode, Want::Own));
+    let copy = copy_job(&mut rig, frozen, 4);
+    let (chain, version) = (copy.chain, ChainVersion(1).next_rollback());
+    let rollbacks = vec![Rollback { at: version, current_until: rig.volume.revision(), is_undone: false }];
+    rig.volume.learn_rollbacks(vec![ChainRollbacks { chain, version, rollbacks }]);
+    rig.finish(Ok([Run::single(1, copy)].into_iter().collect()));
+    let verdict =
+        rig.volume.judge(DoubtQuery { chain, version, chunk: copy.chunk(inode, 1), is_exact: true });
+    assert!(matches!(verdict, Ok(Verdict::InDoubt { .. })), "{verdict:?}");
+}

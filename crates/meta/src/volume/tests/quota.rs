@@ -19,10 +19,18 @@ impl Rig {
         allocated_bytes: u64,
     ) -> Result<u64, Error> {
         let (inode, epoch) = (info.inode, mode(info).epoch().unwrap());
-        match self.call(
-            client,
-            Operation::RequestQuota { inode, epoch, allocated_bytes, copied_bytes: 0, room: None },
-        )? {
+        let written = self.volume.tree.inodes.get(&inode).map_or(0, |file| file.allocated_bytes());
+        let growth = allocated_bytes.saturating_sub(written);
+        let new_bytes = growth.min(catena_wire::meta::MAX_RESERVE_BYTES);
+        let room = Some(catena_wire::meta::RoomRequest {
+            unsent_bytes: growth - new_bytes,
+            new_bytes,
+            may_use_margin: false,
+            may_wait: true,
+        });
+        match self
+            .call(client, Operation::RequestQuota { inode, epoch, allocated_bytes, copied_bytes: 0, room })?
+        {
             Reply::QuotaGrant(quota_grant) => Ok(quota_grant),
             other => panic!("{other:?}"),
         }

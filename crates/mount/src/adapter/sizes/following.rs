@@ -1,6 +1,6 @@
-//! Keeps the remembered size of the files that are being read from falling behind other hosts' writes.
+//! Keeps the remembered size of the files that are being read in step with other hosts' writes and truncates.
 //!
-//! The mount [follows](catena_client::Client::follow_size) those files, and another host's call waits for the raise. It stops
+//! The mount [follows](catena_client::Client::follow_size) those files, and another host's call waits for the change. It stops
 //! waiting when this host's session expires. So just before that, the sizes are [inflated](super::inflation).
 
 use std::cell::Cell;
@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_client::{Handle, InodeId};
+use catena_client::{Handle, InodeId, SizeNotice};
 use rustix::io::Result;
 
 use super::inflation::INFLATE_INTERVAL;
@@ -23,64 +23,54 @@ const RESUME_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_WAIT_FOR_CORRECTION: Duration = Duration::from_millis(250);
 
 /// A shortage of processor time hardly counts towards the limit.
-fn await_correction(is_running: impl Fn() -> bool) {
+fn await_correction(may_wait: impl Fn(Duration) -> bool) {
     let mut waited = Duration::ZERO;
-    while waited < MAX_WAIT_FOR_CORRECTION && is_running() {
+    while waited < MAX_WAIT_FOR_CORRECTION && may_wait(waited) {
         std::thread::sleep(POLL_INTERVAL);
         waited += POLL_INTERVAL;
     }
 }
 
-/// Why a handle follows its file.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Follower {
-    Reader,
-    /// The kernel checks its appends against `RLIMIT_FSIZE`.
-    LimitedAppender,
-}
-
-impl Follower {
-    /// For a handle that `thread` opens with these flags.
-    pub fn of(thread: u32, flags: i32) -> Option<Self> {
-        if flags & libc::O_APPEND != 0 && caller::has_file_size_limit(thread) {
-            return Some(Self::LimitedAppender);
-        }
-        matches!(flags & libc::O_ACCMODE, libc::O_RDONLY | libc::O_RDWR).then_some(Self::Reader)
-    }
+/// Whether a handle that `thread` opens with these flags follows its file. The kernel goes by its own size for some reads, and
+/// when it checks an append against `RLIMIT_FSIZE`.
+pub fn must_follow(thread: u32, flags: i32) -> bool {
+    matches!(flags & libc::O_ACCMODE, libc::O_RDONLY | libc::O_RDWR)
+        || (flags & libc::O_APPEND != 0 && caller::has_file_size_limit(thread))
 }
 
 impl Sizes {
     pub(super) fn start_following(self: &Arc<Self>) -> std::io::Result<()> {
         let told = Arc::downgrade(self);
-        self.client.on_new_size(move |inode, buffered_size| {
-            let Some(sizes) = told.upgrade() else { return };
-            let (remembered, fetched) = (sizes.look(inode.0, RememberedSize::high), Cell::new(u64::MAX));
-            let fetch = || match buffered_size() {
-                Some(size) => Ok(size.max(sizes.client.published_attributes(inode)?.size)),
-                None => sizes.client.size(inode).inspect(|&size| fetched.set(size)),
-            };
-            if sizes.raise_all(inode, &fetch).is_err() {
-                return sizes.inflate(inode);
-            }
-            if fetched.get() < remembered && sizes.has_limited_appender(inode) {
-                sizes.adjust_soon(inode.0);
-                await_correction(|| sizes.adjusting.lock().contains(&inode.0));
-            }
-            sizes.correct_owner.get().inspect(|correct| correct(inode));
+        self.client.on_new_size(move |inode, notice| {
+            told.upgrade().inspect(|sizes| sizes.answer_notice(inode, notice));
         });
         self.repeat("resume-sizes", RESUME_INTERVAL, Self::resume)?;
         self.repeat("inflate-sizes", INFLATE_INTERVAL, Self::inflate_if_cut_off)
     }
 
-    pub fn note_follower(&self, node: u64, follower: Option<Follower>) {
-        if follower == Some(Follower::LimitedAppender) {
-            self.files.change(node, |file| file.has_had_limited_appender = true);
+    /// Another host has changed the size, and its call waits for this.
+    fn answer_notice(self: &Arc<Self>, inode: InodeId, notice: SizeNotice) {
+        let (remembered, fetched) = (self.look(inode.0, RememberedSize::high), Cell::new(u64::MAX));
+        let fetch = || match (notice.buffered_size)() {
+            Some(size) => Ok(size.max(self.client.published_attributes(inode)?.size)),
+            None => self.client.size(inode).inspect(|&size| fetched.set(size)),
+        };
+        if self.raise_all(inode, &fetch).is_err() {
+            return self.inflate(inode);
         }
+        // The size may seem right, and a write or a raise from before the cut be about to make it too large.
+        // A leader that is new, or of the previous release, does not say that the file was cut.
+        if notice.was_cut || fetched.get() < remembered {
+            self.lower_for_other_host(inode);
+        }
+        self.correct_owner.get().inspect(|correct| correct(inode));
     }
 
-    fn has_limited_appender(&self, inode: InodeId) -> bool {
-        self.files.look(inode.0, |file| file.has_had_limited_appender) == Some(true)
-            && self.client.has_appender(inode)
+    fn lower_for_other_host(self: &Arc<Self>, inode: InodeId) {
+        self.adjust_afresh(inode.0);
+        let is_running = || self.adjusting.lock().contains_key(&inode.0);
+        // A call of this host keeps the inode lock while it announces, and its round of notices begins only after this one.
+        await_correction(|waited| is_running() && (waited < BRIEF_WAIT || !self.client.is_announcing(inode)));
     }
 
     /// Runs `correct` on another thread, for another host's call that must not wait long.
@@ -91,7 +81,7 @@ impl Sizes {
             correct();
             drop(running);
         });
-        await_correction(|| watched.strong_count() > 0);
+        await_correction(|_| watched.strong_count() > 0);
     }
 
     fn repeat<State: Default + 'static>(
@@ -121,7 +111,11 @@ impl Sizes {
     }
 
     pub(super) fn raise_all(self: &Arc<Self>, inode: InodeId, fetch: Fetch) -> Result<()> {
-        self.files.nodes().all(inode).into_iter().try_for_each(|node| self.raise(node, true, fetch))
+        self.files.nodes().all(inode).into_iter().try_for_each(|node| {
+            let fetched = self.fetch(node, fetch)?;
+            self.verify(node, fetched.0);
+            self.raise_from(node, fetched, true, fetch)
+        })
     }
 
     /// Follows files again after an expiry or a takeover. Those that could not catch up stay `behind`.
@@ -144,6 +138,7 @@ impl Sizes {
                 }
             }
         }
+        self.files.followed.note_caught_up();
     }
 
     /// For a size that no program has asked for, and that therefore must not cost a silent writer its unsynced writes.

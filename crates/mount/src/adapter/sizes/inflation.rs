@@ -1,5 +1,5 @@
 //! *Inflates* the remembered size of followed files, just before other hosts' writers stop waiting for this host. Every read
-//! then reaches the mount, and waits until the host is back.
+//! then reaches the mount, and waits until the host is back. If this process is not running, [the supervisor](super::supervisor) does it.
 //!
 //! An append would take the inflated size for its offset, check `RLIMIT_FSIZE` against it, and leave it in the file position.
 //! Any descriptor that can write can append. So three rules keep that size from programs:
@@ -14,7 +14,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use catena_client::{InodeId, Interrupt};
+use catena_client::{Handle, InodeId, Interrupt};
+use catena_types::Moment;
 use rustix::io::Result;
 
 use super::{BRIEF_WAIT, InodeLock, Sizes, pause_for};
@@ -23,7 +24,7 @@ use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::own_calls::remembered_size;
 use crate::kernel::file::INFLATED_SIZE;
-use crate::kernel::sizes::{RememberedSize, Step};
+use crate::kernel::sizes::{Caller, RememberedSize, Step, Update};
 use crate::split::Part;
 use crate::workers::MAX_THREADS;
 
@@ -31,6 +32,10 @@ use crate::workers::MAX_THREADS;
 pub(super) const INFLATE_INTERVAL: Duration = Duration::from_millis(100);
 /// After this many rounds, the inode lock is taken to belong to a call that waits for the cluster.
 const ROUNDS_FOR_LOCK: u32 = 5;
+/// The supervisor inflates the sizes if this process has not come round to them this long after it should have.
+const SUPERVISORS_DELAY: Duration = Duration::from_millis(500);
+/// About a second. An update can be waiting for a page whose read waits for the call that wants the barrier.
+const MAX_WAITS_FOR_BARRIER: u32 = 100;
 /// Each lock takes one of the threads that serve requests.
 const MAX_LOCKS: usize = MAX_THREADS / 4;
 
@@ -43,18 +48,28 @@ pub(super) struct LockHolder {
 
 impl Sizes {
     pub(super) fn inflate(self: &Arc<Self>, inode: InodeId) {
-        self.files.nodes().all(inode).into_iter().for_each(|node| self.inflate_node(node));
+        self.files.nodes().all(inode).into_iter().for_each(|node| self.inflate_while(node, || true));
     }
 
-    fn inflate_node(self: &Arc<Self>, node: u64) {
-        let inflated = || (INFLATED_SIZE, self.look(node, RememberedSize::epoch));
-        // This fails only if the kernel does not have the node.
-        while self.try_to_raise(node, inflated(), true, Duration::ZERO) == Ok(Step::FetchAgain) {}
+    /// A lowering that begins after `is_needed` has been asked makes it be asked again. The size would otherwise be inflated anew
+    /// just after the inode lock had been given up.
+    fn inflate_while(self: &Arc<Self>, node: u64, is_needed: impl Fn() -> bool) {
+        loop {
+            let inflated = (INFLATED_SIZE, self.look(node, RememberedSize::epoch));
+            // This fails only if the kernel does not have the node.
+            if !is_needed() || self.try_to_raise(node, inflated, true, Duration::ZERO) != Ok(Step::FetchAgain)
+            {
+                return;
+            }
+        }
     }
 
     pub(super) fn inflate_if_cut_off(self: &Arc<Self>, holders: &mut HashMap<u64, LockHolder>) {
         holders.retain(|_, holder| Arc::strong_count(&holder.has_lock) > 1);
+        let next_expiry = self.client.next_expiry_of_pages();
         let mut files = Vec::from_iter(self.client.files_that_may_miss_sizes());
+        let next_expiry = next_expiry.filter(|_| files.is_empty()).unwrap_or_else(Moment::now);
+        self.files.followed.set_deadline(next_expiry + SUPERVISORS_DELAY);
         files.sort_by_cached_key(|&inode| !self.client.has_appender(inode));
         for inode in files {
             for node in self.files.nodes().all(inode) {
@@ -65,8 +80,8 @@ impl Sizes {
                     holder.rounds += 1;
                     holder.rounds > ROUNDS_FOR_LOCK || holder.has_lock.load(Relaxed)
                 });
-                if is_due && self.client.may_miss_sizes(inode) {
-                    self.inflate_node(node);
+                if is_due {
+                    self.inflate_while(node, || self.client.may_miss_sizes(inode));
                 }
             }
         }
@@ -77,7 +92,9 @@ impl Sizes {
         let (sizes, inode, has_lock) = (self.clone(), self.inode(node), holder.has_lock.clone());
         self.threads.run(move || {
             let is_needed = || sizes.client.may_miss_sizes(inode) && !sizes.is_quiescing.load(Relaxed);
-            let Ok(Some(lock)) = sizes.lock_while(node, |_| is_needed()) else { return };
+            // The call that has the lock may fail before it can lower the size.
+            let must_lower = || sizes.may_be_inflated(node) && !sizes.is_quiescing.load(Relaxed);
+            let Ok(Some(lock)) = sizes.lock_while(node, |_| is_needed() || must_lower()) else { return };
             // A successor does not know the size, and a write at any offset could otherwise pass for an append.
             let _ = lock.measure();
             has_lock.store(true, Relaxed);
@@ -113,9 +130,13 @@ impl Sizes {
         Interrupt::default().guard(|| self.deflate(node, None));
     }
 
+    pub(super) fn may_be_inflated(&self, node: u64) -> bool {
+        self.look(node, RememberedSize::high) >= INFLATED_SIZE
+    }
+
     /// Whether the size is inflated, although this host is back.
     fn must_deflate(&self, node: u64) -> bool {
-        self.look(node, RememberedSize::high) >= INFLATED_SIZE
+        self.may_be_inflated(node)
             && !self.client.may_miss_sizes(self.inode(node))
             && !self.is_quiescing.load(Relaxed)
             && remembered_size(node).is_ok_and(|size| size >= INFLATED_SIZE)
@@ -127,11 +148,30 @@ impl Sizes {
         if !self.must_deflate(node) {
             return;
         }
-        let barrier = lock.is_none().then(|| self.bar(node)).flatten();
+        let barrier = lock.is_none().then(|| self.bar_when_idle(node)).flatten();
         if let Some(lock) = lock.or(barrier.as_ref()) {
             // The call itself has succeeded, and the third rule remains.
             let _ = self.lower_by_stat(lock, &|| self.client.size(self.inode(node)));
         }
+    }
+
+    /// A host that is back raises its sizes at the same moment, and the supervisor's inflation leaves the last update unfinished.
+    /// Either keeps a barrier from going up. A request that is known to have the lock lowers the size itself.
+    fn bar_when_idle(self: &Arc<Self>, node: u64) -> Option<InodeLock> {
+        for _ in 0..MAX_WAITS_FOR_BARRIER {
+            if let barrier @ Some(_) = self.bar(node) {
+                return barrier;
+            }
+            match self.look(node, |it| (it.is_held() && !it.is_barred(), it.update())) {
+                (true, _) => return None,
+                (_, Update::Answered { request, caller: Caller::Thread(_) }) => {
+                    self.await_update(node, request, BRIEF_WAIT).ok()?;
+                }
+                _ => pause_for(BRIEF_WAIT).ok()?,
+            }
+            self.must_deflate(node).then_some(())?;
+        }
+        None
     }
 }
 
@@ -161,6 +201,7 @@ impl Adapter {
             return Ok(());
         }
         self.sizes.deflate(node, None);
-        Err(AMBIGUOUS)
+        // The repetition would fail too, so the program hears the true reason at once.
+        self.client.check_may_append(Handle(part.transfer.handle)).errno().and(Err(AMBIGUOUS))
     }
 }

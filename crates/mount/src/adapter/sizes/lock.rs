@@ -11,6 +11,7 @@ use super::{BRIEF_WAIT, POLL_INTERVAL, Sizes, pause, pause_for};
 use crate::adapter::attributes::attr_reply;
 use crate::fuse::abi::InHeader;
 use crate::fuse::caller::AnsweredCall;
+use crate::fuse::followed_nodes::{Answering, Claim};
 use crate::fuse::own_calls::remembered_size;
 use crate::fuse::settle::{Means, Settle};
 use crate::kernel::sizes::{Caller, Holder, RememberedSize, Update};
@@ -23,6 +24,8 @@ pub struct InodeLock {
     pub(super) request: u64,
     caller: Caller,
     settle: Option<Settle>,
+    /// The request that has the lock, as the kernel knows it. A barrier has none.
+    answering: Option<Answering>,
 }
 
 /// Keeps other hosts from writing until the kernel has acted on an answer, for which it zeroes part of a page. Drop it once
@@ -35,7 +38,9 @@ pub struct Zeroing {
 impl Sizes {
     /// For a request that the kernel makes only under the lock.
     pub fn held_by(self: &Arc<Self>, node: u64, request: InHeader) -> Result<InodeLock> {
-        self.hold(node, request.unique, Caller::Thread(request.pid), None)
+        let mut lock = self.hold(node, request.unique, Caller::Thread(request.pid), None)?;
+        lock.answering = Some(Answering::on_this_thread(request));
+        Ok(lock)
     }
 
     /// Runs `change` once no [barrier](Holder::Barrier) is in the way. Fails if that lasts long: the kernel may be waiting for
@@ -64,7 +69,14 @@ impl Sizes {
     /// Puts up a [barrier](Holder::Barrier), unless anything else is going on.
     pub(super) fn bar(self: &Arc<Self>, node: u64) -> Option<InodeLock> {
         let request = self.next_settle.fetch_add(2, Relaxed);
-        let barrier = InodeLock { sizes: self.clone(), node, request, caller: Caller::Mount, settle: None };
+        let barrier = InodeLock {
+            sizes: self.clone(),
+            node,
+            request,
+            caller: Caller::Mount,
+            settle: None,
+            answering: None,
+        };
         self.change(node, |it| it.try_to_bar(request))?.then_some(barrier)
     }
 
@@ -129,7 +141,8 @@ impl Sizes {
     ) -> Result<InodeLock> {
         const MAX_WAIT_FOR_BARRIER: Duration = Duration::from_secs(30);
         self.past_barrier(node, MAX_WAIT_FOR_BARRIER, |it| it.hold(Holder::Other { request }))?;
-        Ok(InodeLock { sizes: self.clone(), node, request, caller, settle })
+        let answering = settle.as_ref().and_then(Settle::answering);
+        Ok(InodeLock { sizes: self.clone(), node, request, caller, settle, answering })
     }
 
     /// Returns whether the kernel has finished acting on the answer to `request`, within about `limit`.
@@ -196,6 +209,12 @@ impl Sizes {
 }
 
 impl InodeLock {
+    /// The update under this lock will be the answer to `request`.
+    pub(super) fn stand_in_for(&mut self, request: InHeader) {
+        (self.caller, self.answering) =
+            (Caller::Thread(request.pid), Some(Answering::on_this_thread(request)));
+    }
+
     /// Asks the kernel for its size, unless that is known.
     pub fn measure(&self) -> Result<()> {
         if self.sizes.look(self.node, |it| !it.is_exact()) {
@@ -228,12 +247,12 @@ impl InodeLock {
     /// Returns `found` with the size that the kernel has already, which must have been [measured](Self::measure). The kernel
     /// then touches no page.
     pub fn keep_size(&self, found: Attributes) -> Attributes {
-        Attributes { size: self.answer_as(self.caller, None).unwrap_or(found.size), ..found }
+        Attributes { size: self.decide(self.caller, None, self.answering).unwrap_or(found.size), ..found }
     }
 
     /// Returns the size for the answer. `fetched` must be from after [`Self::begin_resize`].
     pub fn resize(&self, fetched: u64) -> u64 {
-        self.answer_as(self.caller, Some(fetched)).unwrap_or(fetched)
+        self.decide(self.caller, Some(fetched), self.answering).unwrap_or(fetched)
     }
 
     /// For an answer that has no size, and makes the kernel zero a range of pages.
@@ -243,8 +262,18 @@ impl InodeLock {
 
     /// `None` if the node is no regular file.
     pub(super) fn answer_as(&self, caller: Caller, fetched: Option<u64>) -> Option<u64> {
+        self.decide(caller, fetched, None)
+    }
+
+    /// The answer to `update` is one whose size the kernel always applies.
+    fn decide(&self, caller: Caller, fetched: Option<u64>, update: Option<Answering>) -> Option<u64> {
+        let claim = update.map(|answering| (Claim::Update, answering));
         loop {
-            match self.sizes.change(self.node, |it| it.answer(self.request, caller, fetched))? {
+            match self
+                .sizes
+                .files
+                .claim_answer(self.node, claim, |it| it.answer(self.request, caller, fetched))?
+            {
                 None => std::thread::sleep(POLL_INTERVAL),
                 size => return size,
             }

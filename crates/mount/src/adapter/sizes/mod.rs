@@ -3,10 +3,11 @@
 //! - Too small a size ends `sendfile`, asynchronous reads and mappings without a request. So it is [raised](raise) before
 //!   the call that extended the file returns: see [`following`]. It is also raised before a reply shows that
 //!   the file is longer: see [`showing`].
-//! - Too large a size mostly does harm in a call that reaches the mount first: a page read, `lseek`, or a lock before an
-//!   append. So it is [lowered](lower) only then, or by a `stat`. But the kernel checks an append against `RLIMIT_FSIZE` by
-//!   itself, so such an appender's size is lowered before another host's truncate returns.
+//! - Too large a size misleads `FIONREAD` and the check of an append against `RLIMIT_FSIZE`, which send no request either.
+//!   So a follower [lowers](lower) it before another host's truncate returns. That needs the inode lock, and may come late.
+//!   So a page read, `lseek`, a lock or a `stat` that meets too large a size lowers it too.
 
+mod creation;
 mod following;
 mod inflation;
 mod lock;
@@ -14,9 +15,11 @@ mod lower;
 mod page_reads;
 mod raise;
 mod showing;
+mod supervisor;
 
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -26,12 +29,13 @@ use catena_wire::ThreadPool;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::{Errno, Result};
 
-pub use self::following::Follower;
+pub use self::following::must_follow;
 pub use self::lock::{InodeLock, Zeroing};
 pub use self::page_reads::PageFit;
 use super::ToErrno;
 use crate::fuse::Device;
 use crate::fuse::abi::InHeader;
+use crate::fuse::followed_nodes::{Answering, Claim};
 use crate::fuse::own_calls::remembered_size;
 use crate::fuse::queue::Queue;
 use crate::fuse::settle::Settles;
@@ -56,8 +60,8 @@ pub struct Sizes {
     pub changing: RwLock<()>,
     /// Set while a handover keeps requests from being received, including those of settles.
     pub is_quiescing: AtomicBool,
-    /// The nodes that are being [adjusted](Self::adjust_soon).
-    adjusting: Mutex<HashSet<u64>>,
+    /// The nodes that are being [adjusted](Self::adjust_soon), and whether each must be adjusted once more.
+    adjusting: Mutex<HashMap<u64, bool>>,
     /// The nodes whose passed sizes are being [forgotten](Self::forget_passed_soon).
     forgetting: Mutex<HashSet<u64>>,
     /// The files that are [catching up](Self::catch_up_soon), and whether each must fetch its size once more.
@@ -66,6 +70,8 @@ pub struct Sizes {
     held_up: Arc<()>,
     /// The nodes whose [slow update](Self::await_slow_update) some call is watching.
     watched: Mutex<HashSet<u64>>,
+    /// The node and the bytes of each [page read](PageFit) that is being served.
+    page_reads: Mutex<Vec<(u64, Range<u64>)>>,
     /// Stands for the request of the next settle. It is odd, and the kernel's numbers are even.
     next_settle: AtomicU64,
 }
@@ -91,6 +97,7 @@ impl Sizes {
             catching_up: Mutex::default(),
             held_up,
             watched,
+            page_reads: Mutex::default(),
             next_settle,
         });
         sizes.start_following().map(|()| sizes)
@@ -126,7 +133,7 @@ impl Sizes {
             found.allocated_bytes = found.allocated_bytes.max(found.size);
         }
         self.client.await_followers(inode, found.size).errno()?;
-        self.show_to_aliases(node, found.size).map(|()| found)
+        Ok(found)
     }
 
     /// Whether a `stat` could get less than `size` from the kernel. A truncate's size counts only once its caller has woken
@@ -146,11 +153,14 @@ impl Sizes {
             let found = self.client.getattr(inode).errno()?;
             self.client.await_followers(inode, found.size).errno()?;
             self.raise_from(node, (found.size, epoch), true, &fetch)?;
-            self.show_to_aliases(node, found.size)?;
             if self.look(node, RememberedSize::high) > found.size {
                 self.lower_by_stat(&lock, &fetch)?;
             }
-            if self.change(node, |it| it.end_seek(request.unique, request.pid, found.size)) != Some(false) {
+            let end =
+                |it: &mut RememberedSize| it.end_seek(request.unique, request.pid, found.size).then_some(());
+            if self.files.claim_answer(node, Some((Claim::Seek, Answering::on_this_thread(request))), end)
+                != Some(None)
+            {
                 return Ok(found);
             }
             pause()?;

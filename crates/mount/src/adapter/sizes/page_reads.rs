@@ -14,7 +14,7 @@ use std::time::Duration;
 use catena_client::Interrupt;
 use rustix::io::{Errno, Result};
 
-use super::{BRIEF_WAIT, POLL_INTERVAL, Sizes, pause};
+use super::{BRIEF_WAIT, InodeLock, POLL_INTERVAL, Sizes, is_inside_a_page, pause};
 use crate::adapter::ToErrno;
 use crate::fuse::caller::{AnsweredCall, is_runnable};
 use crate::fuse::own_calls::remembered_size;
@@ -24,6 +24,11 @@ use crate::memory::ReadData;
 
 /// After this many attempts, a holder of the inode lock that has made no request is taken to be waiting for the read.
 const MAX_BLOCKED_ATTEMPTS: u32 = 25;
+/// The same, about two seconds, for a fault inside the file that waits only for the mount.
+const MAX_BLOCKED_ATTEMPTS_OF_FAULT: u32 = 1000;
+/// How long a read that waits for the followers may hold up this host's truncate or punch. A dead follower has expired by then.
+/// A living one is probably waiting for that very call.
+const MAX_UPDATE_HELD_UP: Duration = Duration::from_secs(15);
 
 /// One page read's attempts.
 pub struct PageFit<'sizes> {
@@ -31,6 +36,7 @@ pub struct PageFit<'sizes> {
     node: u64,
     bytes: Range<u64>,
     blocked_attempts: u32,
+    max_blocked_attempts: u32,
     /// The kernel is about to zero the pages from here on.
     zeroed_from: Option<u64>,
     /// The last update that was in the way: its request, and its caller.
@@ -39,34 +45,46 @@ pub struct PageFit<'sizes> {
 
 impl<'sizes> PageFit<'sizes> {
     pub fn new(sizes: &'sizes Arc<Sizes>, node: u64, bytes: Range<u64>) -> Self {
-        Self { sizes, node, bytes, blocked_attempts: 0, zeroed_from: None, watched: None }
+        sizes.page_reads.lock().push((node, bytes.clone()));
+        Self {
+            sizes,
+            node,
+            bytes,
+            blocked_attempts: 0,
+            max_blocked_attempts: MAX_BLOCKED_ATTEMPTS,
+            zeroed_from: None,
+            watched: None,
+        }
     }
 
-    /// Waits until other hosts' kernels have the size that these pages show, in a file of `size` bytes.
-    ///
-    /// Those hosts may be waiting for this one's lease, or for its truncate, either of which waits for these pages. The read then
-    /// goes ahead: see `journal/bugs/growth-seen-on-one-host-is-missed-on-another.md`.
-    pub fn await_followers(&self, size: u64) -> Result<()> {
+    /// Waits until other hosts' kernels have the size that these pages show, in a file of `size` bytes. Returns false if the read
+    /// must start again, because its lease is wanted, perhaps by one of those hosts.
+    pub fn await_followers(&self, size: u64) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
         let (inode, end) = (sizes.inode(node), size.min(self.bytes.end));
         if !sizes.client.may_be_ahead_of_followers(inode, end) {
-            return Ok(());
+            return Ok(true);
         }
         let (interrupt, (finish, finished)) = (Interrupt::default(), sync_channel(1));
         let (client, guard) = (sizes.client.clone(), interrupt.clone());
         sizes
             .threads
             .run(move || _ = finish.send(guard.guard(|| client.await_followers(inode, end).errno())));
-        let wait = || loop {
+        let mut held_up = Duration::ZERO;
+        let mut wait = || loop {
             if let Ok(outcome) = finished.recv_timeout(BRIEF_WAIT) {
-                return outcome;
+                return outcome.map(|()| true);
+            } else if sizes.client.are_pages_leaving(inode) {
+                return Ok(false);
             }
-            let may_hold_up_update = match sizes.look(node, RememberedSize::update) {
-                Update::Answered { request, .. } => !sizes.await_update(node, request, BRIEF_WAIT)?,
-                _ => false,
-            };
-            if may_hold_up_update || sizes.client.are_pages_leaving(inode) {
-                return Ok(());
+            if let Update::Answered { request, .. } = sizes.look(node, RememberedSize::update)
+                && !sizes.await_update(node, request, BRIEF_WAIT)?
+            {
+                held_up += 2 * BRIEF_WAIT;
+            }
+            if held_up > MAX_UPDATE_HELD_UP {
+                tracing::warn!(%inode, "a page read fails, because a truncate waits for it while it waits for another host");
+                return Err(Errno::INTR);
             }
             pause()?;
         };
@@ -105,8 +123,7 @@ impl<'sizes> PageFit<'sizes> {
     /// Call under the lease, once the bytes have been read. Returns false if the read must start again.
     pub fn end(&mut self, filled: &ReadData, may_be_fault: impl FnOnce() -> bool) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
-        let length = filled.length() as u64;
-        let end = self.bytes.start + length;
+        let end = self.bytes.start + filled.length() as u64;
         if let Some(from) = self.zeroed_from.filter(|&from| from < end)
             && filled.joined()[from.saturating_sub(self.bytes.start) as usize..].iter().any(|&byte| byte != 0)
         {
@@ -127,7 +144,16 @@ impl<'sizes> PageFit<'sizes> {
             }
             sizes.lower_without_lock(node);
         }
-        self.try_again(|| length > 0 && may_be_fault())
+        let is_inside = end > self.bytes.start;
+        // The mount's own lowering ends by itself. A program's answered call may be waiting for this page.
+        let is_call = matches!(
+            sizes.look(node, RememberedSize::update),
+            Update::Answered { caller: Caller::Thread(_), .. }
+        );
+        let is_patient = is_inside && !is_call && may_be_one_folio(&self.bytes);
+        self.max_blocked_attempts =
+            if is_patient { MAX_BLOCKED_ATTEMPTS_OF_FAULT } else { MAX_BLOCKED_ATTEMPTS };
+        self.try_again(|| is_inside && may_be_fault())
     }
 
     /// Whether the caller of an update may still be in that call, but waits for no page. It is safe to wait for such a thread.
@@ -160,7 +186,7 @@ impl<'sizes> PageFit<'sizes> {
         let is_served = sizes.look(node, is_working)
             || sizes.queue.has_write(node) && !sizes.look(node, RememberedSize::is_held);
         self.blocked_attempts += u32::from(!is_served && sizes.settles.is_blocked(node));
-        if self.blocked_attempts < MAX_BLOCKED_ATTEMPTS {
+        if self.blocked_attempts < self.max_blocked_attempts {
             pause().map(|()| false)
         } else if may_be_one_folio(&self.bytes) && must_succeed() {
             // Otherwise the kernel might take the end of a short answer for its size.
@@ -169,5 +195,43 @@ impl<'sizes> PageFit<'sizes> {
         } else {
             Err(Errno::INTR)
         }
+    }
+}
+
+impl Drop for PageFit<'_> {
+    fn drop(&mut self) {
+        let mut reads = self.sizes.page_reads.lock();
+        let own = reads.iter().position(|(node, bytes)| (*node, bytes) == (self.node, &self.bytes));
+        own.map(|index| reads.swap_remove(index));
+    }
+}
+
+impl Sizes {
+    /// Whether the kernel, if it were told that `zeroed` has been zeroed, would keep the inode lock while it waits for a read of
+    /// the file's last page, which needs that lock to lower the size. That read could only fail or give zeros, so the
+    /// zeroing must fail instead. It leaves the file at least `min_size` bytes long.
+    pub fn would_block_last_page(
+        &self,
+        lock: &InodeLock,
+        zeroed: &Range<u64>,
+        min_size: u64,
+    ) -> Result<bool> {
+        let (node, page) = (lock.node, rustix::param::page_size() as u64);
+        let is_being_read = |wanted: &Range<u64>| {
+            let reads = self.page_reads.lock();
+            reads
+                .iter()
+                .any(|(other, bytes)| *other == node && bytes.start < wanted.end && wanted.start < bytes.end)
+        };
+        if !is_being_read(zeroed) {
+            return Ok(false);
+        }
+        lock.measure()?;
+        // `getattr` could wait for a recall, which waits for the caller's keeper.
+        let size = self.client.published_attributes(self.inode(node)).errno()?.size.max(min_size);
+        Ok(size < self.look(node, RememberedSize::high)
+            && is_inside_a_page(size)
+            && (zeroed.start / page..zeroed.end.div_ceil(page)).contains(&(size / page))
+            && is_being_read(&(size..size + 1)))
     }
 }

@@ -33,6 +33,28 @@ impl Sizes {
         self.raise_from(node, self.fetch(node, fetch)?, is_urgent, fetch)
     }
 
+    /// Call before a raise to `size` that no later one would make up for. If the mount would skip it, because it believes that
+    /// the kernel has that size already, this asks the kernel.
+    pub(super) fn verify(&self, node: u64, size: u64) {
+        if let Some(belief) = self.look(node, |it| it.unverified(size))
+            && let Some(found) = self.ask_kernel(node)
+            && self.change(node, |it| it.verify(belief, found)) == Some(false)
+        {
+            tracing::warn!(
+                node,
+                found,
+                believed = belief.size,
+                "the kernel has lost a size, which is raised again"
+            );
+        }
+    }
+
+    /// The remembered size. Asking for it sends this mount a request, which a handover would leave unreceived.
+    pub fn ask_kernel(&self, node: u64) -> Option<u64> {
+        let is_quiescing = self.is_quiescing.load(std::sync::atomic::Ordering::Relaxed);
+        (!is_quiescing).then(|| remembered_size(node).ok()).flatten()
+    }
+
     /// Returns the size, and the epoch before it.
     pub(super) fn fetch(&self, node: u64, fetch: Fetch) -> Result<(u64, u64)> {
         let epoch = self.look(node, RememberedSize::epoch);
@@ -64,7 +86,9 @@ impl Sizes {
             match self.try_to_raise(node, fetched, is_urgent, max_wait_for_lock) {
                 Ok(Step::Done) => return Ok(()),
                 Ok(Step::FetchAgain) => fetched = self.fetch(node, fetch)?,
-                Err(Errno::NOENT) if polls_for_node.next().is_none() => return Err(Errno::IO),
+                Err(Errno::NOENT) if !self.is_being_created(node) && polls_for_node.next().is_none() => {
+                    return Err(Errno::IO);
+                }
                 Ok(Step::AwaitUpdate { request }) => {
                     while !self.await_slow_update(node, request)? {
                         if polls_for_update.next().is_none()

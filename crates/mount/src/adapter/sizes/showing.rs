@@ -1,8 +1,10 @@
 //! **Before a reply shows a program that a file reaches some offset, the kernel knows that it does.** Otherwise the program's
 //! next `sendfile`, copy, asynchronous read or page fault could end before bytes that it has just read or written.
 //!
-//! [`Sizes::show`] ensures that, for every node of the file. It raises the remembered size to one that the file has had, and
+//! [`Sizes::show`] ensures that. It raises the remembered size to one that the file has had, and
 //! never to the end of the bytes shown, which may lie inside a record.
+//!
+//! A change shows the whole size that it met, and not only its own end.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,29 +37,35 @@ impl Sizes {
     /// It cannot fail, because its caller would store the bytes again. Only a fatal signal or the end of the mount cuts it short.
     pub fn show_written(self: &Arc<Self>, node: u64, shown: Shown) {
         let inode = self.inode(node);
+        let Some(size) = self.client.followed_size(inode) else { return };
         let nodes = self.nodes_that_miss(inode, |other| shown.to(other == node));
-        if nodes.is_empty() || !self.client.is_following(inode) {
-            return;
-        }
-        if self.show(&nodes, true, &|| self.client.size(inode)).is_err() {
+        let outcome = self.show(&nodes, true, &|| self.client.size(inode));
+        if outcome.and_then(|()| self.show_published(inode, shown.rest_of_file(size))).is_err() {
             self.catch_up_soon(inode);
         }
-        if self.look(node, RememberedSize::may_have_overtaken_writes) {
+        if !nodes.is_empty() && self.look(node, RememberedSize::may_have_overtaken_writes) {
             self.forget_passed_soon(node);
         }
     }
 
-    /// Whether [`Self::show_written`] and [`Self::deflate`] have nothing to do. Unlike those, this does not lock the client's inode.
-    pub fn may_answer_early(&self, node: u64, shown: Shown) -> bool {
-        self.look(node, RememberedSize::high) < INFLATED_SIZE
-            && self.nodes_that_miss(self.inode(node), |other| shown.to(other == node)).is_empty()
+    /// Call once a range has been zeroed. Like a write, that may have been ordered after another host's growth.
+    pub fn show_zeroed(self: &Arc<Self>, inode: InodeId) -> Result<()> {
+        self.client.followed_size(inode).map_or(Ok(()), |size| self.show_published(inode, Shown::Size(size)))
     }
 
-    /// Call before a reply that gives `node` a size. The kernel does not pass that on to the file's other nodes.
-    pub fn show_to_aliases(self: &Arc<Self>, node: u64, size: u64) -> Result<()> {
-        let inode = self.inode(node);
-        let nodes = self.nodes_that_miss(inode, |other| Shown::Size(if other == node { 0 } else { size }));
-        self.show(&nodes, true, &|| self.client.size(inode))
+    /// For a change, whose caller may have the inode lock.
+    fn show_published(self: &Arc<Self>, inode: InodeId, shown: Shown) -> Result<()> {
+        let nodes = self.nodes_that_miss(inode, |_| shown);
+        self.show(&nodes, true, &|| Ok(self.client.published_attributes(inode)?.size))
+    }
+
+    /// Whether [`Self::show_written`] and [`Self::deflate`] have nothing to do. Unlike those, this does not lock the client's inode,
+    /// and so is given the [followed size](catena_client::Client::followed_size).
+    pub fn may_answer_early(&self, node: u64, shown: Shown, followed_size: Option<u64>) -> bool {
+        let (inode, rest) = (self.inode(node), shown.rest_of_file(followed_size.unwrap_or(0)));
+        self.look(node, RememberedSize::high) < INFLATED_SIZE
+            && self.nodes_that_miss(inode, |other| shown.to(other == node)).is_empty()
+            && self.nodes_that_miss(inode, |_| rest).is_empty()
     }
 
     /// For a call that has failed, and may have extended the file first.

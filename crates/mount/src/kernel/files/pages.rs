@@ -1,14 +1,16 @@
 //! The kernel's pages of a file: reads that fill them, and drops.
 
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use catena_client::{InodeId, in_parallel};
+use catena_client::{InodeId, StalledPages, in_parallel};
+use catena_wire::ThreadPool;
 use rustix::io::{Errno, Result};
 
 use super::Files;
-use crate::fuse::{drop_usable_pages, with_extensible_deadline};
+use crate::fuse::paused::{Pause, Users};
+use crate::fuse::{drop_usable_pages, own_mount, with_extensible_deadline};
 use crate::kernel::file::INFLATED_SIZE;
 use crate::kernel::page_reads::ReadWait;
 
@@ -16,6 +18,8 @@ use crate::kernel::page_reads::ReadWait;
 const MAX_STALL: Duration = Duration::from_secs(60);
 const MIN_SHARE_BYTES: u64 = 8 << 20;
 
+static PAUSED_DROPS: LazyLock<Arc<ThreadPool>> =
+    LazyLock::new(|| ThreadPool::new("paused-drops", usize::MAX));
 static THREADS: LazyLock<u64> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, |cores| cores.get().min(32) as u64));
 
@@ -34,8 +38,6 @@ impl Files {
     }
 
     /// Serves a request that fills the pages of `bytes`.
-    ///
-    /// Only one of a file's nodes has any one page, so that all mappings on this host show the same bytes.
     pub fn read_pages<T>(
         &self,
         inode: InodeId,
@@ -45,39 +47,12 @@ impl Files {
         mut read: impl FnMut() -> Result<T>,
     ) -> Result<T> {
         self.change(node, |file| file.has_pages = true);
-        let mut read = || {
+        self.page_reads.serve(inode, node, bytes.clone(), wait, || {
             if self.may_have_writable_mapping(node) {
                 self.read_buffers.note_page_read(inode, &bytes);
             }
             read()
-        };
-        if self.aliases_with_pages(inode, node).is_empty() {
-            let outcome = self.page_reads.serve(inode, node, bytes.clone(), wait, &mut read);
-            // An alias's first read may have gone around this one.
-            if self.aliases_with_pages(inode, node).is_empty() {
-                return outcome;
-            }
-        }
-        self.page_reads.serve_in_turn(inode, node, bytes.clone(), wait, || {
-            for alias in self.aliases_with_pages(inode, node) {
-                self.page_reads.drop_other_pages(&self.device, alias, &bytes);
-            }
-            read()
         })
-    }
-
-    /// Call before a direct read through `node`, for which the kernel writes back only that node's pages.
-    pub fn write_back_aliases(
-        &self,
-        inode: InodeId,
-        node: u64,
-        bytes: Range<u64>,
-        is_writable: impl FnOnce() -> bool,
-    ) {
-        let aliases = self.aliases_with_pages(inode, node);
-        if !aliases.is_empty() && is_writable() {
-            let _ = self.drop_for_change(aliases, &bytes);
-        }
     }
 
     /// The drop can wait for a write-back that needs the memory, or the place in the kernel's queue, of the request that is
@@ -103,10 +78,6 @@ impl Files {
         with_extensible_deadline(drop_pages, |_| moved_at().elapsed() < max_stall).is_some()
     }
 
-    fn aliases_with_pages(&self, inode: InodeId, node: u64) -> Vec<u64> {
-        self.nodes_with_pages(inode).into_iter().filter(|&alias| alias != node).collect()
-    }
-
     /// Roughly the file's size, if the node may have pages.
     pub fn size_if_paged(&self, node: u64) -> Option<u64> {
         self.look(node, |file| file.has_pages.then_some(file.paged_size))?
@@ -114,19 +85,7 @@ impl Files {
 
     /// Has the kernel write back and drop the file's pages.
     pub fn drop_pages(&self, inode: InodeId) {
-        self.drop_pages_of(self.nodes_with_pages(inode));
-    }
-
-    /// As [`Self::drop_pages`], for the file's nodes other than `node`.
-    pub fn drop_pages_of_aliases(&self, inode: InodeId, node: u64, is_writable: impl FnOnce() -> bool) {
-        let aliases = self.aliases_with_pages(inode, node);
-        if !aliases.is_empty() && is_writable() {
-            self.drop_pages_of(aliases);
-        }
-    }
-
-    fn drop_pages_of(&self, nodes: Vec<u64>) {
-        for node in nodes {
+        for node in self.nodes_with_pages(inode) {
             // Modified pages must be written back in order, so they are not shared out.
             let size = self.size_if_paged(node).filter(|_| !self.may_have_writable_mapping(node));
             let shares = shares(size.unwrap_or(0), *THREADS);
@@ -136,17 +95,38 @@ impl Files {
         }
     }
 
-    /// For a drop that waits for the write-back of `held`. That must be answered soon if the others stall, since a truncate that
-    /// has sent no request yet may be waiting for it.
-    pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>) {
+    /// For a drop that waits for the write-back of `held`. Returns false if other pages may still be used, because the kernel has
+    /// stopped writing them back. A truncate or a sync that has sent no request yet does that, while it waits for `held`.
+    pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>, stalled: StalledPages) -> bool {
         let end = held.end.next_multiple_of(rustix::param::page_size() as u64);
-        for node in self.nodes_with_pages(inode) {
-            for side in [0..held.start, end..u64::MAX] {
-                self.drop_unless_stalled(node, side, Duration::from_secs(1));
+        self.nodes_with_pages(inode).into_iter().all(|node| {
+            let size = self.size_if_paged(node).unwrap_or(0).max(end);
+            let go_around =
+                |bytes: &Range<u64>| drop_usable_pages(&self.device, [(node, size)].into_iter(), bytes);
+            let drop_side = |side: &Range<u64>| match stalled {
+                StalledPages::Await => self.drop_unless_stalled(node, side.clone(), Duration::from_secs(1)),
+                StalledPages::GoAround => go_around(side),
+            };
+            let has_dropped =
+                [0..held.start, end..u64::MAX].iter().filter(|it| !it.is_empty()).all(drop_side);
+            if !has_dropped && stalled == StalledPages::Await {
+                return false;
             }
             // The held pages cannot be dropped, but a drop that waits for one keeps it from being loaded.
-            drop_usable_pages(&self.device, [(node, end)].into_iter(), &held);
-        }
+            (has_dropped && go_around(&held)) || self.pause_users_until_dropped(inode, node)
+        })
+    }
+
+    fn pause_users_until_dropped(&self, inode: InodeId, node: u64) -> bool {
+        let Ok(number) = own_mount::number() else { return false };
+        let reason = "another host has stored to a file whose older pages the kernel cannot drop yet";
+        let pause = Pause::begin(number, Users::Readers([inode.0].into()), reason);
+        let (device, page_reads) = (self.device.clone(), self.page_reads.clone());
+        PAUSED_DROPS.run(move || {
+            page_reads.drop_other_pages(&device, node, &(0..u64::MAX));
+            drop(pause);
+        });
+        true
     }
 
     /// As [`Self::drop_pages`], for one node. It also waits for the pages that are being read.

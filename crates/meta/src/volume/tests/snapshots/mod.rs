@@ -419,6 +419,6 @@ fn one_user_cannot_take_all_of_a_volumes_schedules() {
 fn a_client_that_would_read_lost_bytes_as_zeros_is_refused_once_they_can_be_stored() {
     let mut rig = Rig::with_snapshots();
     let inode = rig.make_written("file", 1);
-    rig.volume.session(B).newest_level = FormatLevel(3);
+    rig.volume.session(B).newest_level = Some(FormatLevel(3));
     assert_eq!(rig.call(B, acquire(inode, Want::Read)), Err(Error::Forbidden));
 }

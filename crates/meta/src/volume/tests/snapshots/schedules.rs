@@ -99,7 +99,9 @@ fn a_schedule_leaves_a_cut_off_hosts_pending_appends_alone() {
         rig.call(B, schedule(ROOT, 1, Requester::ROOT)).unwrap();
         rig.pass(LEASE_EXPIRES_AFTER + INTERVAL);
         assert_eq!(rig.volume.sync_state(inode).dropped, None, "{fails_over}");
-        assert_eq!(rig.volume.scheduler.failing_count(), 1);
+        assert!(rig.volume.tree.early_appends.contains_key(&(inode, A)), "{fails_over}");
+        assert!(rig.volume.check_scheduled_snapshots().is_err());
+        assert_eq!(rig.volume.tree.snapshots.holding(inode, ..).count(), 0);
     }
 }
 

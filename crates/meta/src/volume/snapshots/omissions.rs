@@ -1,0 +1,112 @@
+//! Records which files a snapshot does not hold in full, so that nobody takes it for complete.
+//!
+//! A file is *incomplete* in a snapshot if it has dropped writes that no sync has reported, or if it is *left out*. A scheduled
+//! snapshot leaves out the files of an expired writer. That host may only be cut off: taking its leases would drop its writes,
+//! and if it kept them, it would change the snapshot's chunks in place.
+//!
+//! With [`Feature::SnapshotOmissions`] the record is in the tree. Without, only the leader that took the snapshot has it,
+//! and no file is left out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catena_types::{Feature, InodeId};
+use catena_wire::meta::{Error, MAX_OMISSIONS, Name, Omission, Reply, Requester, Response};
+
+use crate::tree::{Change, Omissions, Tree};
+use crate::volume::Volume;
+
+/// The omissions of each snapshot that has any, by its ID.
+pub type OmissionsById = BTreeMap<u64, Omissions>;
+
+impl Tree {
+    /// Makes a path from the volume's root relative to a directory above it. One that was too long to keep its first names stays
+    /// as it is.
+    pub(super) fn relative_to(&self, directory: InodeId, path: Name) -> Name {
+        path.strip_prefix(&self.path(directory, b"")[..]).map(<[u8]>::to_vec).unwrap_or(path)
+    }
+}
+
+impl Volume {
+    /// `paths` has those that are known already, relative to `root`.
+    pub(super) fn describe_omissions(
+        &self,
+        root: InodeId,
+        (left_out, with_dropped_writes): (&BTreeSet<InodeId>, BTreeSet<InodeId>),
+        mut paths: BTreeMap<InodeId, Name>,
+    ) -> Omissions {
+        let all = || left_out.iter().chain(with_dropped_writes.difference(left_out)).copied();
+        let unnamed = all().take(MAX_OMISSIONS).filter(|file| !paths.contains_key(file));
+        let found = self.tree.find_below(root, &unnamed.collect()).into_iter();
+        paths.extend(found.map(|(file, path)| (file, self.tree.relative_to(root, path))));
+        let describe = |inode| {
+            let (path, has_other_names) =
+                (paths.get(&inode)?.clone(), self.tree.record(inode).ok()?.links > 1);
+            Some(Omission { inode, path, is_left_out: left_out.contains(&inode), has_other_names })
+        };
+        Omissions {
+            count: all().count() as u64,
+            files: all().take(MAX_OMISSIONS).filter_map(describe).collect(),
+        }
+    }
+
+    pub(super) fn record_omissions(&mut self, id: u64, omissions: Omissions) {
+        let Some(first) = omissions.files.first() else { return };
+        let snapshot = &self.tree.snapshots.table[&id];
+        tracing::warn!(
+            snapshot = ?String::from_utf8_lossy(&self.tree.path(snapshot.container, &snapshot.name)),
+            files = omissions.count,
+            first = ?String::from_utf8_lossy(&first.path),
+            "a snapshot is incomplete, because writes were dropped or their host is silent"
+        );
+        self.unstored_omissions.insert(id, omissions);
+        self.store_omissions();
+    }
+
+    /// Moves the records that are only in memory into the tree, if the format level allows that.
+    pub(in crate::volume) fn store_omissions(&mut self) {
+        if self.tree.format_level.allows(Feature::SnapshotOmissions) {
+            for (id, omissions) in std::mem::take(&mut self.unstored_omissions) {
+                self.change(Change::Omissions { id, omissions: Some(omissions) });
+            }
+        }
+    }
+
+    pub(super) fn forget_omissions(&mut self, id: u64) {
+        self.unstored_omissions.remove(&id);
+        if self.tree.snapshots.omissions.contains_key(&id) {
+            self.change(Change::Omissions { id, omissions: None });
+        }
+    }
+
+    pub(super) fn omissions_of(&self, id: u64) -> Option<&Omissions> {
+        self.tree.snapshots.omissions.get(&id).or_else(|| self.unstored_omissions.get(&id))
+    }
+
+    /// The paths may lie in directories that other users cannot read.
+    pub(in crate::volume) fn list_omissions(
+        &self,
+        directory: InodeId,
+        name: &[u8],
+        by: &Requester,
+    ) -> Response {
+        self.tree.check_may_snapshot(by, directory)?;
+        let container = self.tree.container_of(directory).ok_or(Error::NoSnapshot)?;
+        let found = self.tree.snapshots.in_container(container).find(|(_, snapshot)| snapshot.name == name);
+        let omissions = self.omissions_of(found.ok_or(Error::NoSnapshot)?.0);
+        Ok(Reply::Omissions(omissions.map(|it| it.files.clone()).unwrap_or_default()))
+    }
+
+    /// Those of a schedule's snapshots, given oldest first, that may have the last version of a file which the newest has left out.
+    pub(super) fn last_holders_of_left_out(&self, ids: &[u64]) -> BTreeSet<u64> {
+        let newest = ids.last().and_then(|&id| self.omissions_of(id));
+        let has_unnamed =
+            |it: &Omissions| it.count > MAX_OMISSIONS as u64 && it.files.iter().all(|it| it.is_left_out);
+        if newest.is_some_and(has_unnamed) {
+            return ids.iter().copied().collect();
+        }
+        let left_out = newest.into_iter().flat_map(|it| &it.files).filter(|file| file.is_left_out);
+        let last_holder =
+            |file: &Omission| ids.iter().rfind(|&&id| self.tree.snapshots.view_of(id, file.inode).is_some());
+        left_out.filter_map(last_holder).copied().collect()
+    }
+}

@@ -1,0 +1,215 @@
+//! Holds one process still, for as long as any pause needs that.
+//!
+//! A thread of this process traces its threads, which no shell or parent is told of. The kernel lets them go when that thread
+//! ends. Each process has its own tracer, because `PTRACE_SEIZE` waits for an `execve`, which may be waiting for this mount.
+//!
+//! A process that cannot be traced gets `SIGSTOP`: it has a debugger, is in such an `execve`, or no thread can be started. The
+//! kernel then sends `SIGCONT` when a pipe of this process is closed. So neither kind of hold outlives this process.
+
+use std::collections::{BTreeMap, HashSet};
+use std::io::{self, PipeReader, PipeWriter};
+use std::os::fd::AsRawFd;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::search::threads_of;
+use super::{POLL_INTERVAL, THREADS, WATCH_INTERVAL};
+use crate::fuse::caller::{is_own_thread, is_runnable};
+use crate::fuse::own_calls::this_thread;
+use crate::fuse::processes::{is_exiting, status_field};
+
+/// A tracer that sleeps in `PTRACE_SEIZE` after this long is taken for blocked.
+const MAX_SEIZE_TIME: Duration = Duration::from_millis(100);
+/// A thread that has been told to stop runs no more code of its own, even if it gets no core for long. It is awaited for this long
+/// only so that a child which it is creating is found at once, and not by the next search.
+const MAX_WAIT_FOR_STOP: Duration = Duration::from_millis(100);
+/// A thread is refused for a moment while its last tracer is ending.
+const MAX_REFUSALS: u32 = 20;
+/// The `libc` crate lacks this command of `fcntl`.
+const F_SETSIG: i32 = 10;
+
+/// By process. A thread has only one tracer, so pauses that overlap share the hold.
+static HOLDS: Mutex<BTreeMap<u32, Weak<Hold>>> = Mutex::new(BTreeMap::new());
+
+/// The process goes on when this is dropped.
+pub struct Hold {
+    process: u32,
+    tracing: Arc<Mutex<Tracing>>,
+    /// Dropping it ends the tracer.
+    _tracer: Sender<()>,
+    /// Once the process has had `SIGSTOP`.
+    resumer: Mutex<Option<Resumer>>,
+}
+
+#[derive(Default)]
+struct Tracing {
+    seized: HashSet<u32>,
+    /// Every thread has been seized, and has stopped or had its time for that.
+    is_complete: bool,
+    has_failed: bool,
+    /// The tracer, and when it began the `PTRACE_SEIZE` that it is in.
+    seizing: Option<(u32, Instant)>,
+}
+
+/// The kernel sends a process `SIGCONT` when either end of this pipe is closed.
+struct Resumer {
+    _ends: (PipeReader, PipeWriter),
+    armed_at: Instant,
+}
+
+impl Hold {
+    /// Call [`Self::maintain`] until it takes effect, and then from time to time.
+    pub fn of(process: u32) -> Arc<Self> {
+        let mut holds = HOLDS.lock();
+        holds.retain(|_, hold| hold.strong_count() > 0);
+        holds.get(&process).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let hold = Arc::new(Self::start(process));
+            holds.insert(process, Arc::downgrade(&hold));
+            hold
+        })
+    }
+
+    fn start(process: u32) -> Self {
+        let ((_tracer, ended), tracing) = (channel(), Arc::<Mutex<Tracing>>::default());
+        let shared = tracing.clone();
+        let tracer = std::thread::Builder::new().name("tracer".into());
+        if tracer.spawn(move || trace(process, &shared, &ended)).is_err() {
+            tracing.lock().has_failed = true;
+        }
+        Self { process, tracing, _tracer, resumer: Mutex::default() }
+    }
+
+    /// Returns whether no thread of the process can run its own code.
+    pub fn maintain(&self) -> bool {
+        let state = state_of(self.process);
+        let mut tracing = self.tracing.lock();
+        if state != Some('t') {
+            tracing.reap();
+        }
+        if !tracing.has_failed && !tracing.is_blocked() {
+            return tracing.is_complete;
+        }
+        drop(tracing);
+        // A process that somebody else has stopped must not get `SIGCONT`.
+        state.is_none_or(|state| state == 'T') || self.stop()
+    }
+
+    /// This is repeated, since anyone may have sent `SIGCONT` meanwhile.
+    fn stop(&self) -> bool {
+        let (process, resumer) = (self.process, &mut *self.resumer.lock());
+        if resumer.is_none() {
+            let Ok(armed) = Resumer::of(process) else { return false };
+            tracing::warn!("process {process} cannot be traced, so it gets SIGSTOP, and later SIGCONT");
+            *resumer = Some(armed);
+        }
+        // A debugger would let the other threads run on until it had passed the signal on.
+        // SAFETY: the call touches no memory.
+        let signal =
+            |&thread: &u32| unsafe { libc::syscall(libc::SYS_tgkill, process, thread, libc::SIGSTOP) } == 0;
+        let signalled = Vec::from_iter(threads_of(process).into_iter().filter(signal));
+        resumer.as_ref().is_some_and(|it| it.armed_at.elapsed() >= MAX_WAIT_FOR_STOP)
+            || !signalled.into_iter().any(is_runnable)
+    }
+}
+
+impl Drop for Hold {
+    /// An `execve` waits until its other threads have been reaped, and the tracer may be waiting for that `execve`.
+    fn drop(&mut self) {
+        if Arc::strong_count(&self.tracing) > 1 && !self.tracing.lock().is_complete {
+            let tracing = self.tracing.clone();
+            THREADS.run(move || {
+                while Arc::strong_count(&tracing) > 1 {
+                    tracing.lock().reap();
+                    std::thread::sleep(WATCH_INTERVAL);
+                }
+            });
+        }
+    }
+}
+
+impl Tracing {
+    fn is_blocked(&self) -> bool {
+        self.seizing.is_some_and(|(tracer, began)| began.elapsed() >= MAX_SEIZE_TIME && !is_runnable(tracer))
+    }
+
+    /// Only then does a parent learn that its traced child has ended. A stop is left unread, or its signal would be lost.
+    fn reap(&mut self) {
+        self.seized.retain(|&thread| {
+            // SAFETY: zeros are a valid `siginfo_t`, which outlives the calls.
+            unsafe {
+                let (mut found, flags) = (std::mem::zeroed(), libc::WEXITED | libc::WNOHANG | libc::__WALL);
+                libc::waitid(libc::P_PID, thread, &mut found, flags | libc::WNOWAIT);
+                let has_ended =
+                    matches!(found.si_code, libc::CLD_EXITED | libc::CLD_KILLED | libc::CLD_DUMPED);
+                !has_ended || libc::waitid(libc::P_PID, thread, &mut found, flags) != 0
+            }
+        });
+    }
+}
+
+/// Runs on the tracer's thread.
+fn trace(process: u32, tracing: &Mutex<Tracing>, ended: &Receiver<()>) {
+    let (mut tried, mut running) = (HashSet::new(), Vec::<(u32, Instant)>::new());
+    loop {
+        running.retain(|&(thread, seized_at)| seized_at.elapsed() < MAX_WAIT_FOR_STOP && is_runnable(thread));
+        let mut new = threads_of(process);
+        new.retain(|&thread| tried.insert(thread));
+        let is_complete = running.is_empty() && new.is_empty();
+        tracing.lock().is_complete = is_complete;
+        running.extend(new.into_iter().filter(|&it| seize(it, tracing)).map(|it| (it, Instant::now())));
+        if ended.recv_timeout(if is_complete { WATCH_INTERVAL } else { POLL_INTERVAL })
+            != Err(RecvTimeoutError::Timeout)
+        {
+            return;
+        }
+    }
+}
+
+/// Returns whether the thread will stop before it next runs its own code.
+fn seize(thread: u32, tracing: &Mutex<Tracing>) -> bool {
+    // SAFETY: neither of the two requests touches memory.
+    let ask = |request| unsafe { libc::ptrace(request, thread, 0usize, 0usize) } == 0;
+    let mut refusals = 0;
+    while refusals < MAX_REFUSALS {
+        tracing.lock().seizing = Some((this_thread(), Instant::now()));
+        let is_seized = ask(libc::PTRACE_SEIZE);
+        tracing.lock().seizing = None;
+        if is_seized {
+            tracing.lock().seized.insert(thread);
+            return ask(libc::PTRACE_INTERRUPT);
+        } else if is_exiting(thread) {
+            return false;
+        }
+        let tracer = status_field(thread, "TracerPid:").and_then(|tracer| tracer.parse().ok());
+        refusals += u32::from(!tracer.is_some_and(|tracer| is_own_thread(tracer) && is_runnable(tracer)));
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    tracing.lock().has_failed = true;
+    false
+}
+
+/// The letter that `ps` shows: `t` in a tracer's stop, and `T` after `SIGSTOP`.
+fn state_of(process: u32) -> Option<char> {
+    status_field(process, "State:")?.chars().next()
+}
+
+impl Resumer {
+    fn of(process: u32) -> io::Result<Self> {
+        let ends = io::pipe()?;
+        let settings =
+            [(libc::F_SETOWN, process as i32), (F_SETSIG, libc::SIGCONT), (libc::F_SETFL, libc::O_ASYNC)];
+        // The end that is closed last gets the signal, and the order at this process's death is the kernel's.
+        for end in [ends.0.as_raw_fd(), ends.1.as_raw_fd()] {
+            for (command, value) in settings {
+                // SAFETY: each of these commands takes an integer.
+                if unsafe { libc::fcntl(end, command, value) } != 0 {
+                    return Err(io::Error::last_os_error());
+                }
+            }
+        }
+        Ok(Self { _ends: ends, armed_at: Instant::now() })
+    }
+}

@@ -1,0 +1,107 @@
+# Steady CI
+
+**Summary.** CI could refuse a good commit by chance, and pass a bad one in silence. Four jobs drew a new seed in every run, and 15 tests of upgrades and the random operator never ran.
+Now a hash of the source code gives the seed, the seeds that have failed are replayed, but for six that still fail, and a skip that is not listed fails CI. The previous release is built from the Git history.
+Each suite starts when its own builds end, and neither a failed build nor a lint hides another suite's results.
+
+## Seeds
+
+| Option | Why it was or was not chosen |
+|---|---|
+| A new seed in each run, as before | A run on the developer's machine says little about CI's. [Long campaigns](chaos.md) are the place for new faults |
+| One fixed seed | Every commit would meet the same faults for ever |
+| The commit's hash | A change to a document, or a rebase, would draw new faults |
+| **A hash of the product's and the harnesses' source files** | Chosen (`scripts/pool/seeds.py`). Documents, recorded costs and other tests do not change it |
+
+The pool passes the seed to chaos, the races, `proptest` and the regression tests. Python reseeds `random` from the system after each `fork`, so `in_process` seeds its child from the parent.
+The regression tests that already had fixed seeds keep them. `catena-test` without `--seed` still draws a new one, so long campaigns explore.
+
+A seed fixes the faults, but not their timing, so it makes a failure likelier to repeat, and no more. A few Rust tests still pick offsets and identifiers at random. None draws a fault that way.
+
+`testing/failed-seeds.tsv` lists the seeds that the journal names as having failed. Two have no other account. With 527727 the races on plain FUSE mounts once reported a hung call, and with 9100185757 the simulator reported a stall of 3.04 s.
+The seeds of the [outside checks](outside-checks.md) are not listed, because those programs are not in the repository.
+
+## Skips
+
+The pool printed `ok` for a skipped test. It now reads the reason from pytest's summary, or from the line `skipped: REASON` that a Rust test prints, and CI fails unless `scripts/pool/skips.tsv` has it.
+Elsewhere a skip is only printed, since a developer without root must skip more. A listed skip that does not occur is no failure, so the list holds on several kernels.
+
+## The previous release
+
+`scripts/build-previous-release` unpacks the released commit with `git archive`, and builds it with optimisation level `s`. A stored binary would be large, and would hold for one architecture.
+`test_upgrade_under_load.py` upgrades ten nodes, rolls them back, upgrades them again and finalises, beside eight loads that may get no error.
+
+## Builds and lints
+
+All suites used to wait for all six builds, which shared every core, and any failure or warning stopped the run before its first test.
+Now a build is a job with cores of its own, so that a test never shares a core with a compiler. The builds divide the machine between them.
+
+Lints still run inside the build of the tests, which [saves a second pass](test-time.md), but only warn. Cargo repeats a finished build's warnings, so the job `rust lints` runs the build again, and fails on any.
+A dead function, a broken link in the documentation and two of clippy's lints, each planted in a small crate, left the build passing and failed that job.
+We first meant to build again without lints after a failure. Cargo would then have taken those crates for finished, and the next run would have hidden the lint.
+
+## The safeguard that tests switch off
+
+Sixty regression cases froze every storage server, and had meta [commit without its witnesses](named-witnesses.md). That a case passes without the flag proves little, because a call that waits for meta may no longer provoke the bug.
+So we built a meta that logs each commit which only the flag lets through, and ran all sixty, and then those with no such commit again. 37 cases never had one, and lost the flag.
+That test was too weak: in the first full run, one of them waited for a commit that a different timing had brought about. So ten cases that need an answer during the freeze have the flag again, and 27 run with production's settings.
+
+| Cases that keep the flag | Why |
+|---|---|
+| Four in `test_mount_hangs.py` that kill a mount during a raise, and one in `test_mapped_stores.py` about a truncate and a `stat` | Another host's truncate must commit while a page read is stalled |
+| Four in `test_stale_kernel_state.py`, and two in `test_stalled_calls.py` | A slice or an append must be ordered, or its size published, while the drives are away |
+| Four in `test_write_guarantees.py`, one in `test_paused_mappers.py`, and two in `test_mapped_stores.py` about a held write-back | Meta commits while the write is stalled, for a new session, a recall or a write-back, and the test is about what follows |
+| Two in `test_client_stalls.py` | They separate the wait for a chain from the wait for witnesses. A third case runs without the flag |
+| Three in `test_mount_hangs.py` about other files' calls, and those ten | They had no such commit, but they need an answer during the freeze, which one commit in the background would hold up |
+
+Cutting the mounts off from the servers is no substitute for a freeze, because meta then relays their reads and writes. Meta's relay and its calls to witnesses use the same port, so a packet filter cannot stop only the first.
+
+## Costs
+
+Costs were recorded only by a run with a special flag, so 84 of 120 regression files had none. Their tests started last, with two cores each.
+Every run now prints each job's time and use of its cores, and `scripts/record-costs` reads any log.
+
+The first full run took 1,716 s on 32 cores, so **the aim of 25 minutes is missed**. Its jobs reserved 54,000 core-seconds: 27,600 for the regression tests, 11,200 for builds, 7,800 for the Rust tests and 3,500 for the old seeds.
+We had expected the missing rows to explain most of the time, and they do not. Giving one core to each test that mostly waits would save about 70 s. So `costs.tsv` has that run's times, and the cores that its tests had, with which they are known to pass.
+The builds used two thirds of their cores, so each now has fewer. That gain has not been measured. The next steps are the tests under 8 s, which reserve 7,300 core-seconds, and the fuzzers' build, which takes 2,100.
+
+## What the first full run found
+
+19 of 2,952 jobs failed.
+
+| Jobs | Cause |
+|--:|---|
+| 6 | Tests that expected a dead host's deleted files to be freed at once. They are now [kept](silent-hosts.md) |
+| 2 | A test of stores that cannot be merged, on both kinds of mount. Another host's `fsync` now reports dropped stores too |
+| 2 | Loads and a punch beside two hosts that change a file's end got `SIGBUS` or `EIO`, after the changes for [seen sizes](seen-sizes.md) |
+| 1 | A field was added to a recovery record, and not to the test of its layout |
+| 1 | Two public comments linked to private items |
+| 1 | A test had lost the flag that skips silent witnesses, and needed it: see above |
+| 6 | Old seeds of the races, with faults that CI had never run |
+
+Those six are in `testing/open-seeds.tsv`, and **CI does not run them**.
+
+| Seeds | What they showed |
+|---|---|
+| 719889 | A punch gave `EIO` with no fault. This was a new bug, of the same changes as the third row above |
+| 10168, 628793 | After a crash an unlock gave `EIO`, as the contract says. [The checker did not allow that](bugs/races-took-documented-errors-for-violations.md) |
+| 60109, 596849 | The harness had lost a lock in one round, so its `mkdir` for another gave `EIO`, as the contract says. The same file covers that |
+| 837987 | [A remount gave up](bugs/host-that-keeps-failing-holds-up-calls.md) while meta failed over ten times in 35 s |
+
+## The regression tests on overloaded cores
+
+After those fixes, all 1,471 regression cases ran once on a debug build, 44 at a time beside the Rust tests, at a load of about 300.
+One failed: in `test_a_write_whose_last_part_finds_the_kernels_queue_full_is_whole`, the asynchronous write gave `EINTR`. That is not traced. Nine more runs under that load, meant to show the cause, passed.
+
+## The second full run
+
+Chaos with seed 185712 failed. A frozen host dropped a store, and the next `msync` on each of three other hosts gave `EIO`. That is [the new rule](bugs/directory-rename-ignores-losses.md): dropped stores are reported as dropped writes are.
+The check still had the old rule. Allowing each descriptor one such report for each store that a lost host had failed made that history pass, but for a stall that CI ignores.
+A second reading showed that this excused every later error, because the workload opens the file again after each. The check now counts reports for each host. The history was gone by then, so only a unit test covers that.
+
+## The third full run
+
+`test_a_mount_can_be_upgraded_while_it_opens_files_that_another_host_extends` failed: a remount gave up after 40 s. It had taken 62 s in the first run, and takes 4 s on 0.3.0, so it was a regression that passed by luck.
+An `open` now asked the kernel for its remembered size. That sends the mount a request, which a handover does not receive, so some `open` was always in flight.
+The mount no longer asks during a handover. Three runs of a debug build on busy cores then took 7, 17 and 20 s. A call that has already asked still fails one attempt, and a size is not verified in that moment.
+Receiving the mount's own requests during a handover would end both.

@@ -1,0 +1,42 @@
+"""Pins what no metadata server can know of a host or a process that has died. See docs/semantics.md.
+
+If one of these tests fails on a newer kernel, the limit may have gone.
+"""
+
+import fcntl
+import os
+
+from harness import Lab, Mapping, attempt, expect, in_thread, read_file, write_file
+from test_lost_locks import kill_in_a_ring_write
+from test_mapped_stores import opened
+
+
+def test_a_store_sends_no_request_so_a_rename_cannot_report_a_dead_hosts_stores(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("draft/shard")
+    here.parent.mkdir()
+    write_file(there, b"first!")
+    (mapping := Mapping(opened(here), 6)).store(0, b"synced")
+    mapping.sync()
+    mapping.store(0, b"stored")
+    lab.do("pause", "mount-0")
+    expect(attempt(mapping.store, 0, b"unseen") is None, "a store waits for the mount")
+    lab.kill("mount-0")
+    found, renamed = read_file(there), attempt(os.rename, there.parent, lab.path(1, "final"))
+    expect((found, renamed) == (b"synced", None), f"the file has {found!r}, and the rename gives {renamed}")
+
+
+def test_an_exit_does_not_wait_for_a_rings_write_to_a_registered_file(lab: Lab) -> None:
+    found = kill_in_a_ring_write(lab, "nothing", is_registered=True)
+    expect(found == b"late", f"the file has {found!r}")
+
+
+def test_a_lock_that_is_lost_in_one_volume_fences_no_file_in_another(lab: Lab) -> None:
+    lab.up("--volumes=2")
+    write_file(lab.path(1, "volume-1/lock"), b"")
+    fcntl.flock(opened(lab.path(0, "volume-1/lock")), fcntl.LOCK_EX)
+    lab.do("cut", "mount-0", "--from", "meta-1")
+    in_thread(fcntl.flock, opened(lab.path(1, "volume-1/lock")), fcntl.LOCK_EX).result(60)
+    expect("session has expired" not in lab.log("meta-0"), "the other volume has given up the host too")
+    lab.run("sh", "-c", 'printf "the host still writes" >"$0"', lab.path(0, "data"))
+    assert read_file(lab.path(1, "data")) == b"the host still writes"

@@ -1,0 +1,65 @@
+"""A follower's kernel has a file's new size by the time that another host's truncate returns."""
+
+import errno
+import fcntl
+import os
+import resource
+import signal
+import struct
+import termios
+
+from harness import KIB, MIB, Lab, attempt, eventually, expect, in_process, write_file
+from harness.starving import inode_lock_held
+
+RECORD = bytes(600 * KIB)
+
+
+def unread_bytes(descriptor: int) -> int:
+    return struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0]
+
+
+def test_after_a_remount_the_limit_on_file_sizes_cuts_no_append_to_an_emptied_log(lab: Lab) -> None:
+    def append_twice() -> int:
+        resource.setrlimit(resource.RLIMIT_FSIZE, (MIB, resource.RLIM_INFINITY))
+        os.write(log := os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND), RECORD)
+        os.write(has_written[1], b"x")
+        os.read(is_remounted[0], 1)
+        os.truncate(there, 0)
+        return os.write(log, RECORD)
+
+    lab.up()
+    (here, there), has_written, is_remounted = lab.paths("log"), os.pipe(), os.pipe()
+    appender = in_process(append_twice)
+    assert attempt(os.read, has_written[0], 1) == b"x"
+    lab.catena("remount", here.parent)
+    os.write(is_remounted[1], b"x")
+    outcome = appender.outcome()
+    expect(outcome == len(RECORD), f"an append of {len(RECORD)} bytes to the empty log gives {outcome!r}")
+
+
+def test_fionread_counts_truncated_bytes_only_while_a_program_keeps_the_inode_lock(lab: Lab) -> None:
+    """A kernel limit: it sends no request, and only the lock's holder can lower the size."""
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("file")
+    write_file(here, bytes(1000))
+    file = os.open(here, os.O_RDWR)
+    with inode_lock_held(lab, file):
+        os.truncate(there, 10)
+        assert unread_bytes(file) == 1000
+    expect(eventually(lambda: unread_bytes(file) == 10), "the size is not lowered once the lock is free")
+
+
+def test_a_limit_that_is_set_after_a_write_only_open_goes_by_the_old_size(lab: Lab) -> None:
+    """A kernel limit: the mount hears neither of the limit nor of the append."""
+
+    def append_twice() -> object:
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        os.write(log := os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND), RECORD)
+        os.truncate(there, 0)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (len(RECORD), len(RECORD)))
+        return os.write(log, b"x")
+
+    lab.up()
+    here, there = lab.paths("log")
+    outcome = in_process(append_twice).outcome()
+    assert isinstance(outcome, OSError) and outcome.errno == errno.EFBIG

@@ -1,0 +1,195 @@
+"""The supervisor inflates remembered sizes while no serving process runs, and no program sees that size."""
+
+import ctypes
+import os
+import resource
+import signal
+import time
+from collections.abc import Callable
+
+import pytest
+from harness import (
+    AsyncIo,
+    Lab,
+    checked,
+    expect,
+    in_process,
+    in_thread,
+    libc,
+    read_file,
+    wait_until,
+    write_file,
+)
+from harness.reads import Reader, remembered_size
+
+INFLATED_SIZE = 1 << 62
+
+
+def append(descriptor: int) -> int:
+    """Appends one byte, and returns the position. Unlike Python's calls, this does not hide an EINTR."""
+    record = ctypes.create_string_buffer(b"c")
+    vector = (ctypes.c_long * 2)(ctypes.addressof(record), 1)
+    checked(libc.pwritev2(descriptor, vector, 1, ctypes.c_long(-1), os.RWF_APPEND))
+    return os.lseek(descriptor, 0, os.SEEK_CUR)
+
+
+def seek(descriptor: int) -> int:
+    return os.lseek(descriptor, 0, os.SEEK_END)
+
+
+def chmod_and_seek(descriptor: int) -> int:
+    os.fchmod(descriptor, 0o600)
+    return seek(descriptor)
+
+
+def extend_on_the_other_host(lab: Lab, names: list[str]) -> None:
+    for write in [in_thread(write_file, lab.path(1, name), b"b", 1) for name in names]:
+        write.result(60)
+
+
+@pytest.mark.parametrize("is_waiting_already", [False, True])
+def test_no_call_takes_up_the_size_that_the_supervisor_has_inflated(
+    lab: Lab, is_waiting_already: bool
+) -> None:
+    calls: dict[str, tuple[Callable[[int], int], int]] = {
+        "lseek": (seek, os.O_RDONLY),
+        "chmod": (chmod_and_seek, os.O_RDONLY),
+        "append": (append, os.O_WRONLY | os.O_APPEND),
+        "unmarked-append": (append, os.O_RDWR),
+    }
+    lab.up()
+    for name in calls:
+        write_file(lab.path(1, name), b"a")
+    ours = {name: os.open(lab.path(0, name), flags) for name, (_, flags) in calls.items()}
+    readers = [os.open(lab.path(0, name), os.O_RDONLY | os.O_DIRECT) for name in calls]
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 50, resource.RLIM_INFINITY))
+
+    def begin() -> dict[str, object]:
+        return {name: in_thread(call, ours[name]).settle(0.1) for name, (call, _) in calls.items()}
+
+    lab.signal(signal.SIGSTOP, "mount-0")
+    made = begin() if is_waiting_already else None
+    extend_on_the_other_host(lab, list(calls))
+    reads = [in_thread(lambda it=reader: AsyncIo.read(it, 1, 1).wait()).settle(0.1) for reader in readers]
+    made = made or begin()
+    lab.signal(signal.SIGCONT, "mount-0")
+    expect((counts := [read.outcome(60) for read in reads]) == [1] * 4, f"reads at the old end give {counts}")
+    for name, call in made.items():
+        position, contents = call.outcome(60), b"abc" if "append" in name else b"ab"
+        # An append that began first has its position from before the other host's write.
+        right = len(contents) - ("append" in name and is_waiting_already)
+        expect(position == right, f"the position after the {name} is {position!r}")
+        expect(os.stat(lab.path(1, name)).st_size == len(contents), f"the {name} has changed the size")
+        expect(read_file(lab.path(1, name)) == contents, f"the {name} is misplaced")
+
+
+def test_an_append_behind_another_call_gets_the_true_size_when_the_process_wakes(lab: Lab) -> None:
+    """Each earlier call waits for meta with the inode lock, so the append is ahead of the supervisor."""
+    earlier_calls: dict[str, Callable[[str], object]] = {
+        "rename": lambda path: os.rename(path, f"{path}.1"),
+        "unlink": os.unlink,
+        "link": lambda path: os.link(path, f"{path}.1"),
+        "setxattr": lambda path: os.setxattr(path, "user.name", b"value"),
+    }
+    lab.up()
+    paths = {name: lab.path(0, f"{name}/log") for name in earlier_calls}
+    for path in paths.values():
+        path.parent.mkdir()
+        write_file(path, b"ab")
+    logs = {name: os.open(path, os.O_RDWR) for name, path in paths.items()}
+    for path in paths.values():
+        # The mount has then yet to see that the kernel has acted on this answer.
+        path.chmod(0o600)
+        path.stat()
+    lab.signal(signal.SIGSTOP, "meta-0")
+    earlier = [in_thread(call, paths[name]).settle(0.1) for name, call in earlier_calls.items()]
+    appends = {name: in_thread(append, log).settle(0.1) for name, log in logs.items()}
+    lab.signal(signal.SIGSTOP, "mount-0")
+    lab.signal(signal.SIGCONT, "meta-0")
+    wait_until(lambda: min(map(remembered_size, logs.values())) >= INFLATED_SIZE, "the sizes are inflated")
+    lab.signal(signal.SIGCONT, "mount-0")
+    positions = {name: call.outcome(60) for name, call in appends.items()}
+    expect(set(positions.values()) == {3}, f"behind each earlier call, the position is {positions}")
+    assert all(call.has_ended(30) for call in earlier)
+
+
+@pytest.mark.parametrize("event", ["nothing", "remount", "new supervisor"])
+def test_every_way_to_read_waits_for_a_frozen_serving_process(lab: Lab, event: str) -> None:
+    lab.up()
+    for way in Reader.WAYS:
+        write_file(lab.path(1, way), b"a")
+    readers = {way: Reader(lab.path(0, way)) for way in Reader.WAYS if way != "load"}
+    if event == "remount":
+        lab.catena("remount", lab.path(0))
+    elif event == "new supervisor":
+        os.kill(lab.supervisor("mount-0"), signal.SIGKILL)
+        wait_until(lambda: "is now the mount's supervisor" in lab.log("mount-0"), "another has taken over")
+    # The kernel then has the last page, whose rest is zeros.
+    assert {reader.read(way, 0, 1) for way, reader in readers.items()} == {b"a"}
+    lab.signal(signal.SIGSTOP, "mount-0")
+    extend_on_the_other_host(lab, list(readers))
+    reads = {way: in_thread(reader.read, way, 1, 100).settle(0.1) for way, reader in readers.items()}
+    lab.signal(signal.SIGCONT, "mount-0")
+    found = {way: read.outcome(60) for way, read in reads.items()}
+    expect(set(found.values()) == {b"b"}, f"the reads at the old end give {found}")
+    wait_until(
+        lambda: {remembered_size(it.descriptor) for it in readers.values()} == {2}, "the sizes are lowered"
+    )
+
+
+def test_a_busy_process_that_is_frozen_gives_no_program_the_inflated_size(lab: Lab) -> None:
+    """Some answers have been decided on, and have not been sent, when the process stops."""
+
+    def repeat(call: Callable[[], int]) -> set[int]:
+        found = set()
+        while time.monotonic() < end[0]:
+            found.add(call())
+        return found
+
+    lab.up()
+    names, end = [f"file-{number}" for number in range(32)], [float("inf")]
+    for name in names:
+        write_file(lab.path(1, name), b"a")
+    descriptors = [os.open(lab.path(0, name), os.O_RDONLY) for name in names]
+    loops = [in_thread(repeat, lambda it=descriptor: seek(it)) for descriptor in descriptors]
+    time.sleep(0.5)
+    lab.signal(signal.SIGSTOP, "mount-0")
+    wait_until(lambda: min(map(remembered_size, descriptors)) >= INFLATED_SIZE, "the sizes are inflated")
+    lab.signal(signal.SIGCONT, "mount-0")
+    end[0] = time.monotonic() + 1
+    found = [loop.outcome(60) for loop in loops]
+    expect(all(it == {1} for it in found), f"lseek gives {[it for it in found if it != {1}]}")
+
+
+def test_a_serving_process_that_keeps_crashing_causes_no_false_end_of_file(lab: Lab) -> None:
+    def read_when_told() -> int:
+        reader = os.open(here, os.O_RDONLY | os.O_DIRECT)
+        opened.touch()
+        wait_until(told.exists, "the file has grown", seconds=120)
+        return AsyncIo.read(reader, 1, 1).wait()
+
+    lab.up()
+    (here, there), opened, told = lab.paths("file"), lab.scratch / "opened", lab.scratch / "told"
+    write_file(there, b"a")
+    read = in_process(read_when_told)
+    wait_until(opened.exists, "the file is open")
+    lab.signal(signal.SIGSTOP, "mount-0")
+    write = in_thread(write_file, there, b"b", 1)
+    supervisor = lab.supervisor("mount-0")
+
+    def kill_serving_process() -> None:
+        with open(f"/proc/{supervisor}/task/{supervisor}/children") as children:
+            for child in children.read().split():
+                try:
+                    if b"CATENA_SERVING_PROCESS=" in read_file(f"/proc/{child}/environ", 0, 1 << 20):
+                        os.kill(int(child), signal.SIGKILL)
+                except (FileNotFoundError, ProcessLookupError):
+                    pass
+
+    while not write.has_ended(0.001):
+        kill_serving_process()
+    told.touch()
+    for _ in range(300):
+        read.has_ended(0.001)
+        kill_serving_process()
+    expect(read.result() == 1, "the read ends at the old size")
