@@ -3,6 +3,9 @@
 //! Invariant: once [`Gate::close`] has returned true, no worker receives or serves a request until [`Gate::open`].
 //! A worker publishes what it is about to do before it looks at the gate, and `close` shuts the gate before it looks at
 //! the workers, so one of them sees the other.
+//!
+//! A call in flight may be waiting for a request that the mount has sent itself. [`Gate::leave_ajar`] lets the workers receive
+//! that, without ending the attempt.
 
 use std::io;
 use std::path::Path;
@@ -25,6 +28,8 @@ const WAKE_SIGNAL: i32 = libc::SIGURG;
 /// See the module's description.
 pub struct Gate {
     is_closed: AtomicBool,
+    /// It has been left ajar since it was last opened.
+    was_ajar: AtomicBool,
     /// By slot.
     activities: Box<[AtomicI32]>,
     /// By slot: the worker's number in `/proc`, which may be that of an outer PID namespace.
@@ -54,6 +59,7 @@ impl Gate {
         let by_slot = |value| (0..SLOT_COUNT).map(|_| AtomicI32::new(value)).collect();
         Ok(Self {
             is_closed: AtomicBool::new(false),
+            was_ajar: AtomicBool::new(false),
             activities: by_slot(IDLE),
             proc_ids: by_slot(0),
             ended_reads: (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
@@ -162,6 +168,20 @@ impl Gate {
         is_idle
     }
 
+    /// Lets the workers go on until the next [`Self::close`]. Suspended requests stay suspended.
+    pub fn leave_ajar(&self) {
+        let _openings = self.openings.lock();
+        self.was_ajar.store(true, SeqCst);
+        self.is_closed.store(false, SeqCst);
+        self.opened.notify_all();
+    }
+
+    /// The present attempt, if it has left the gate ajar.
+    pub fn ajar_attempt(&self) -> Option<u64> {
+        let openings = self.was_ajar.load(SeqCst).then(|| self.openings.lock())?;
+        self.was_ajar.load(SeqCst).then_some(*openings)
+    }
+
     pub fn is_open(&self) -> bool {
         !self.is_closed.load(SeqCst)
     }
@@ -169,6 +189,7 @@ impl Gate {
     pub fn open(&self) {
         let mut openings = self.openings.lock();
         self.is_closed.store(false, SeqCst);
+        self.was_ajar.store(false, SeqCst);
         *openings += 1;
         self.opened.notify_all();
     }

@@ -11,6 +11,7 @@
 //!
 //! Each thread has a request slot, through which a successor learns what the thread was serving. For a planned handover,
 //! reads and waits for locks are *suspended*: interrupted, and left unanswered in their slots. All other calls finish.
+//! If one needs a request of the mount's own to be received first, the opens that come before that are suspended unbegun.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
@@ -26,6 +27,7 @@ use zerocopy::IntoBytes;
 use crate::adapter::{Adapter, is_write_back};
 use crate::calls::{Call, Calls};
 use crate::fuse::abi::{InHeader, InterruptIn, LockIn, READ_LOCKOWNER, TransferIn, WriteOut, opcode};
+use crate::fuse::own_calls::{is_any_opening, is_opening};
 use crate::fuse::slots::{SLOT_COUNT, Slot};
 use crate::fuse::sync_errors::HiddenFile;
 use crate::fuse::{Device, Request, is_linux_at_least};
@@ -173,6 +175,10 @@ impl Workers {
         let mut unblocked_at = stopped_at;
         while has_no_waiters && stopped_at.elapsed() < limit + extension && unblocked_at.elapsed() < limit {
             self.calls.suspend(opcode::READ, attempt);
+            if is_any_opening() {
+                self.gate.leave_ajar();
+                std::thread::sleep(QUIESCE_POLL_INTERVAL);
+            }
             if self.gate.close() {
                 if split.delays_handover() {
                     break;
@@ -264,7 +270,9 @@ impl Workers {
             }
             let held = self.memory.hold(buffer, length);
             self.stop_receiving();
-            self.finish_suspended(slot, self.serve(header, part, ticket.is_some(), held));
+            let suspended_by =
+                self.must_suspend(header).or_else(|| self.serve(header, part, ticket.is_some(), held));
+            self.finish_suspended(slot, suspended_by);
             drop((ticket, counted));
             if is_write_back {
                 self.adapter.write_backs.answer(header.unique);
@@ -275,6 +283,11 @@ impl Workers {
             }
         }
         Ok(())
+    }
+
+    /// An `open` may make an own call, so serving new ones could keep the gate ajar for ever.
+    fn must_suspend(&self, header: InHeader) -> Option<u64> {
+        self.gate.ajar_attempt().filter(|_| header.opcode == opcode::OPEN && !is_opening(header.pid))
     }
 
     /// Runs before another host's change to a followed file returns.

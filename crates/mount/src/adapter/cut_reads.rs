@@ -12,6 +12,7 @@ use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::InHeader;
+use crate::fuse::own_calls::remembered_size;
 use crate::kernel::file::KernelFile;
 use crate::kernel::least_sizes::{LeastSizes, Reader, Since, Survey};
 use crate::kernel::sizes::Shown;
@@ -156,7 +157,7 @@ impl Adapter {
         let size = if !may_have_less {
             low
         } else if self.sizes.look(node, |it| it.high()) > self.split.limits.shortest_cut() {
-            self.sizes.ask_kernel(node).unwrap_or(0)
+            remembered_size(node).unwrap_or(0)
         } else {
             0
         };

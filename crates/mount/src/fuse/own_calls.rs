@@ -52,6 +52,11 @@ pub fn is_opening(thread: u32) -> bool {
     OPENING.lock().contains(&thread)
 }
 
+/// Whether any thread is in [`open_node`], and so needs a worker to receive its request.
+pub fn is_any_opening() -> bool {
+    !OPENING.lock().is_empty()
+}
+
 pub fn this_thread() -> u32 {
     rustix::thread::gettid().as_raw_pid() as u32
 }

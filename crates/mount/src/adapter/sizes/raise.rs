@@ -37,7 +37,7 @@ impl Sizes {
     /// the kernel has that size already, this asks the kernel.
     pub(super) fn verify(&self, node: u64, size: u64) {
         if let Some(belief) = self.look(node, |it| it.unverified(size))
-            && let Some(found) = self.ask_kernel(node)
+            && let Ok(found) = remembered_size(node)
             && self.change(node, |it| it.verify(belief, found)) == Some(false)
         {
             tracing::warn!(
@@ -47,12 +47,6 @@ impl Sizes {
                 "the kernel has lost a size, which is raised again"
             );
         }
-    }
-
-    /// The remembered size. Asking for it sends this mount a request, which a handover would leave unreceived.
-    pub fn ask_kernel(&self, node: u64) -> Option<u64> {
-        let is_quiescing = self.is_quiescing.load(std::sync::atomic::Ordering::Relaxed);
-        (!is_quiescing).then(|| remembered_size(node).ok()).flatten()
     }
 
     /// Returns the size, and the epoch before it.
