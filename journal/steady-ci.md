@@ -97,11 +97,11 @@ One failed: in `test_a_write_whose_last_part_finds_the_kernels_queue_full_is_who
 
 Chaos with seed 185712 failed. A frozen host dropped a store, and the next `msync` on each of three other hosts gave `EIO`. That is [the new rule](bugs/directory-rename-ignores-losses.md): dropped stores are reported as dropped writes are.
 The check still had the old rule. Allowing each descriptor one such report for each store that a lost host had failed made that history pass, but for a stall that CI ignores.
-A second reading showed that this excused every later error, because the workload opens the file again after each. The check now counts reports for each host. The history was gone by then, so only a unit test covers that.
+A second reading showed that this excused every later error, because the workload opens the file again after each. The check now counts reports for each host. The history was gone by then, so only a unit test covers that. A third reading showed that an unused allowance never expired. It now ends with the first `msync` after the loss is on record.
 
 ## The third full run
 
 `test_a_mount_can_be_upgraded_while_it_opens_files_that_another_host_extends` failed: a remount gave up after 40 s. It had taken 62 s in the first run, and takes 4 s on 0.3.0, so it was a regression that passed by luck.
 An `open` now asked the kernel for its remembered size. That sends the mount a request, which a handover does not receive, so some `open` was always in flight.
-The mount no longer asks during a handover. Three runs of a debug build on busy cores then took 7, 17 and 20 s. A call that has already asked still fails one attempt, and a size is not verified in that moment.
-Receiving the mount's own requests during a handover would end both.
+Our first fix did not ask during a handover. That could give a needless `EAGAIN`, and left a size unverified, so we took it out.
+A handover now leaves its gate ajar while an own call is under way. The opens that arrive meanwhile are suspended, since each could make another.

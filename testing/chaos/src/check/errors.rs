@@ -92,13 +92,6 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
             _ => is_buffered || is_log && change.writes(),
         }
     };
-    // An `ftruncate` of a file that is empty already may do nothing.
-    let is_emptied = |after, before| {
-        let answered = || on_file().filter(|it| it.answered());
-        let written = answered().filter(|it| it.writes() && it.start > after).map(|it| it.end).min();
-        let mut truncates = answered().filter(|it| matches!(it.request, Request::Truncate { size: 0 }));
-        written.is_some_and(|written| truncates.any(|it| it.start > written && it.end < before))
-    };
     let is_unreported = |host, from, until| {
         let own = || on_file().filter(move |other| other.host == host && other.start <= until);
         let syncs = own().filter(|sync| persists(history, sync) && sync.answered() && sync.end < from);
@@ -113,14 +106,10 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
                 && concerns_call(change, from)
                 && clean_at.is_none_or(|time| change.end > time && !is_own_sync(change))
         };
-        let deadline =
-            |sync: &Call| if sync.handle == call.handle { call.start } else { history.opened(call) };
         is_meant(host, from)
             && from <= call.end
             && own().any(is_unsynced)
-            && !is_emptied(until, call.start)
-            && !on_file()
-                .any(|sync| is_whole_sync(history, sync) && sync.start > until && sync.end < deadline(sync))
+            && !is_cleared(history, call, until, |sync| is_whole_sync(history, sync))
     };
     let Timeline { hits, process_crashes, .. } = &history.timeline;
     (is_store(history, call)
@@ -129,8 +118,23 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
             || process_crashes.iter().any(|crash| is_unreported(crash.host, crash.from, crash.until)))
 }
 
+/// Whether the call can no longer report a loss that was on record at `known_at`: the file has been emptied since, or a
+/// sync has ended, through the call's descriptor or before that was opened.
+fn is_cleared(history: &History, call: &Call, known_at: Time, is_sync: impl Fn(&Call) -> bool) -> bool {
+    let later = || history.calls.iter().filter(|it| it.path == call.path && it.start > known_at);
+    let deadline = |sync: &Call| if sync.handle == call.handle { call.start } else { history.opened(call) };
+    // An `ftruncate` of a file that is empty already may do nothing.
+    let written = later().filter(|it| it.answered() && it.writes()).map(|it| it.end).min();
+    let mut truncates =
+        later().filter(|it| it.answered() && matches!(it.request, Request::Truncate { size: 0 }));
+    written.is_some_and(|written| truncates.any(|it| it.start > written && it.end < call.start))
+        || later().any(|sync| is_sync(sync) && sync.end < deadline(sync))
+}
+
 /// Whether the call is a store whose `msync` reports that another host dropped a store to the file. Each host stores through
 /// one descriptor at a time, and so may do that once for each such store. A killed host reports no dropped store.
+///
+/// The loss is on record once its host has stored to the file again, at the latest. Any later `msync` then clears it.
 fn reports_dropped_stores(history: &History, call: &Call) -> bool {
     let failed_stores = || {
         let is_failed_store = |it: &&Call| it.path == call.path && !it.answered() && is_store(history, it);
@@ -142,7 +146,21 @@ fn reports_dropped_stores(history: &History, call: &Call) -> bool {
         it.host != call.host && it.start <= call.end && was_struck(history, it) && !was_killed(it)
     };
     let is_report = |it: &&Call| it.host == call.host && it.start < call.start && !was_struck(history, it);
+    let is_outstanding = |dropped: &Call| {
+        let is_next = |it: &&Call| {
+            (it.host, &it.path) == (dropped.host, &dropped.path)
+                && it.start > dropped.end
+                && it.answered()
+                && is_store(history, it)
+        };
+        let is_whole = |sync: &Call| {
+            is_whole_sync(history, sync) || is_store(history, sync) && !was_struck(history, sync)
+        };
+        let known_at = history.calls.iter().filter(is_next).map(|it| it.end).min();
+        !known_at.is_some_and(|known_at| is_cleared(history, call, known_at, is_whole))
+    };
     is_store(history, call)
+        && failed_stores().filter(is_dropped).any(is_outstanding)
         && failed_stores().filter(is_report).count() < failed_stores().filter(is_dropped).count()
 }
 
@@ -332,6 +350,27 @@ mod tests {
             let mut history = sketch.history();
             history.timeline.hits[0].killed = is_killed;
             assert_eq!(check(&history).len(), violations);
+        }
+    }
+
+    #[test]
+    fn a_dropped_store_excuses_no_error_once_a_later_msync_has_cleared_it() {
+        let mode =
+            Mode { access: Access::Update, flush: Flush::Always, mapped: Mapped::Kept, ..Mode::default() };
+        let open = |sketch: &mut Sketch, host| sketch.call(host, "file", Request::Open(mode), Reply::Done).id;
+        for reply in [Reply::Done, EIO] {
+            let mut sketch = Sketch::default();
+            let [lost, clearer, earlier] = [1, 2, 0].map(|host| open(&mut sketch, host));
+            sketch.hit(1);
+            sketch.through(lost, write(0, 8, 1), EIO);
+            let returned = open(&mut sketch, 1);
+            sketch.through(returned, write(0, 8, 2), Reply::Done);
+            sketch.through(clearer, write(8, 8, 3), reply);
+            let later = open(&mut sketch, 0);
+            for (reporter, violations) in [(earlier, 0), (later, 1), (clearer, 1)] {
+                let sketch = sketch.then(|sketch| _ = sketch.through(reporter, write(16, 8, 4), EIO));
+                assert_eq!(verdict(&sketch).len(), violations);
+            }
         }
     }
 
