@@ -4,8 +4,6 @@
 Now the surviving members serve each chunk whose file's last write they had at least 35 s before the cut. Such a chunk is *settled*.
 The chain's state does not change, and it takes no writes, so nothing has to be undone if the drive returns. Reads on other chains cost one more byte.
 
-**State.** This entry describes commit `3c45cc8b`, where its figures were measured. The part of the drives, the manager and the chunk client is in the product, behind [the shut gate](gates.md) `SettledFiles`. Meta's part is only in that commit.
-
 ## The options
 
 | Option | |
@@ -29,13 +27,15 @@ Only the last was built.
   The chain simulator now has such drives, and catches the planted bug `SettledAtOnce`. What is left is two drives of a chain that both keep a write and lose one from 35 s earlier.
 - **An append after the cut would have blocked its own file**, since an open write epoch counts as "now". An unproven chain takes no writes, so the leader remembers which files were settled there when their writing began.
   It does so in memory, and for one chain version. A file that was opened for writing before the chain's survivors had been compared, or under an earlier leader, waits.
-- **A truncated file keeps a write epoch until its next write.** That epoch has changed no byte inside the file, so it does not count here.
+- **A truncated file keeps a write epoch until its next write.** That epoch has changed no byte inside the file, so it counts only once its trim has begun.
+- **A restore can bring back a file that names other bytes**, so a host caches each answer with the volume's era.
 
 ## What still needs the operator
 
+A write to a chunk on such a chain waits, even an append to a settled file, and that file's readers then wait for the writer. New files go to other chains.
 The chain has two copies and takes no spare until `catena trust` or `catena forget`. In a cluster of three drives every chain has the dead one, so nothing can be written until then.
 
 ## How we know
 
-The file simulator compares the chains with an earlier copy of themselves, and fails if meta calls a chunk settled that differs. It catches `SettledForGood` and `ReopenedFileSettled`.
+`crates/meta/src/volume/tests/unproven.rs` checks meta's answers, and catches the planted bugs `SettledForGood` and `ReopenedFileSettled`.
 `testing/regressions/test_settled_files.py` has the whole path on a real cluster.

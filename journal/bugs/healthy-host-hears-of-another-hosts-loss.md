@@ -11,7 +11,7 @@ so after that host's death no call can make it durable. The call must then fail,
 
 **Fix.** For a file that several hosts have open for writing, both now hold. A host tells meta while it has such a descriptor (`client/src/write/writers.rs`). Meta then has any other owner commit each write before it returns,
 and answers other hosts' appends only once they are written. A write that is in progress when its host dies then counts as no loss either. This began as [a rule for logs](appenders-sync-hid-lost-appends.md).
-A file that its owner had [only created or asked for](unused-grant-counted-as-lost-writes.md) reports nothing.
+A file that its owner had [only created or asked for](unused-grant-counted-as-lost-writes.md) reports nothing. One that has [lost only appends](../logs-that-go-on.md) can be renamed.
 
 **Cost.** Beside another host's idle descriptor, overwrites of 100 bytes fell from 9,500-34,200 a second to 91-106. Three hosts wrote slices of one file with `O_WRONLY` at 217-407 MiB/s, against 279-378 before.
 Creating small files was no slower. These are three alternating runs of test builds, on 32 cores that were five times overloaded.

@@ -18,7 +18,8 @@ That was not enough for clients that share an address, as the fleet's do. On a s
 So each address now has 17 queues, and the caller's port chooses one.
 
 **What remains.** Pages now come from [a copy of the table](../fleet-start.md), and other requests reach the planner in batches. At first, calls then stalled for 22 s when the manager died. With [that fixed](../fleet-start.md#a-late-manager-was-given-more-work), one run at full size has passed.
-But with 1,000 servers of 24 drives [the manager still falls behind](../four-times-the-fleet.md) while 12,500 clients connect at once.
+[Later runs](../measuring-0-4.md) stalled writes for up to 5.1 s. Since [leases outlast outages](../leases-through-outages.md), the manager's death also stalls reads for 2 s, and not 0.2 s. That comes with a burst of four more busy cores, whose source is not traced.
+With 1,000 servers of 24 drives [the manager still falls behind](../four-times-the-fleet.md) while 12,500 clients connect at once.
 
 **Cost.** A heartbeat can find one request of each queue ahead of it, and not one in all. One host's flood can take 17 queues.
 We compared one queue for each address with 17, on a busy machine. Under one host's flood of up to 128,000 requests in flight, the manager kept its term in 11 runs of 11 with either.

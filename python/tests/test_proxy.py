@@ -4,6 +4,7 @@ import dataclasses
 import errno
 import json
 import os
+import pathlib
 import select
 import shutil
 import signal
@@ -200,3 +201,16 @@ def test_reads_go_on_after_a_cleaner_has_removed_the_proxys_directory(
         assert file._handle().is_proxied != is_blocked
         for other in others:
             other.close()
+
+
+def test_small_reads_in_a_row_see_each_write_that_has_returned(
+    proxied: catena.Client, home: str, mounted: list[pathlib.Path]
+) -> None:
+    (path := mounted[0] / "shard").write_bytes(data := os.urandom(MIB + 7))
+    with proxied.open(f"{home}/shard") as file:
+        for _ in range(20):
+            file.seek(0)
+            assert b"".join(file.read(10_001) for _ in range(12)) == data[:120_012]
+            with path.open("r+b") as writer:
+                writer.write((data := os.urandom(150_000) + data[150_000:])[:150_000])
+            assert b"".join(iter(lambda: file.read(10_001), b"")) == data[120_012:]

@@ -6,7 +6,6 @@ import mmap
 import os
 import sqlite3
 import struct
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from multiprocessing import Event
@@ -197,9 +196,9 @@ def test_a_former_holders_store_does_not_replace_the_next_holders_write(lab: Lab
         take_and_release(lab.path(1, "lock"))
         for name in names:
             write_file(lab.path(1, name), b"next", 0)
-    mappings[0].store(0, b"late")
+    mappings[0].store_doomed(0, b"late")
     mappings.append(Mapping(opened(lab.path(0, names[1])), 4))
-    mappings[1].store(0, b"late")
+    mappings[1].store_doomed(0, b"late")
     if ending == "unlock":
         expect(is_eio(attempt(fcntl.flock, guard, fcntl.LOCK_UN)), "the unlock reports no lost store")
     if ending == "close":
@@ -239,8 +238,11 @@ def test_a_reader_costs_a_holder_no_store_while_the_locks_volume_is_down(lab: La
     write_file(here, b"old")
     fcntl.flock(opened(lab.path(0, "volume-1/lock")), fcntl.LOCK_EX)
     (mapping := Mapping(opened(here), 3)).store(0, b"new")
+    # Without the cut, the host would extend its lease on that volume.
+    lab.do("cut", "mount-0", "--from", "meta-1")
+    wait_until(lambda: "session has expired" in lab.log("meta-1"), "the host's lease ends", 60)
     lab.kill("meta-1")
-    time.sleep(11)  # The host's lease on that volume runs out.
+    lab.do("heal", "mount-0")
     read = in_thread(read_file, there)
     read.has_ended(4)
     lab.do("start", "meta-1")

@@ -200,7 +200,7 @@ def test_an_overwrite_whose_chain_changes_while_meta_is_down_is_saved_afterwards
     lab.up()
     here, there = lab.paths("file")
     write_file(here, b"old")
-    *others, _ = lab.members("file")
+    *others, tail = lab.members("file")
     descriptor = os.open(here, os.O_WRONLY)
     os.pwrite(descriptor, b"own", 0)
     os.fsync(descriptor)
@@ -208,9 +208,12 @@ def test_an_overwrite_whose_chain_changes_while_meta_is_down_is_saved_afterwards
     os.pwrite(descriptor, b"new", 0)
     synced = in_thread(os.fsync, descriptor).settle()
     lab.kill("meta-0")
-    wait_until(lambda: attempt(os.stat, here, seconds=1) is HUNG, "the host's session has run out")
+    lab.do("cut", "mount-0", "--from", tail)  # The host would extend its leases through that server.
+    wait_until(lambda: attempt(os.fstat, descriptor, seconds=1) is HUNG, "the host's session has run out")
     lab.each("start", *others)
     wait_until(lambda: all(memberships(lab, server) > 0 for server in others), "the chains have changed")
+    lab.do("heal", "mount-0")
+    synced.has_ended(3)  # The host meets the changed chain.
     lab.do("start", "meta-0")
     outcome = synced.outcome(60)
     expect(outcome is None, f"fsync gives {outcome!r}")

@@ -53,7 +53,7 @@ def test_a_returning_hosts_store_replaces_no_later_write(lab: Lab, fault: str) -
         expect((synced is None) == (fault == "crash"), f"msync of {name} gives {synced}")
 
 
-@pytest.mark.parametrize("outage", ["cut", "meta"])
+@pytest.mark.parametrize("outage", ["cut", "meta", "meta and a referee"])
 def test_stores_outlast_an_outage_in_which_nobody_writes_the_file(lab: Lab, outage: str) -> None:
     lab.up()
     mappings = {age: mapped_by_one_host(lab, age, age)[1] for age in AGES}
@@ -67,8 +67,11 @@ def test_stores_outlast_an_outage_in_which_nobody_writes_the_file(lab: Lab, outa
         lab.do("heal", "mount-0")
     else:
         lab.kill("meta-0")
+        if outage == "meta and a referee":  # The host cannot extend its leases.
+            lab.do("cut", "mount-0", "--from", "storage-0")
         time.sleep(11)
         lab.do("start", "meta-0")
+        lab.do("heal", "mount-0")
     for age, mapping in mappings.items():
         found = [attempt(mapping.sync), start_of(lab, 1, age)]
         expect(found == [None, STORED], f"msync of the {age} file, and a read, give {found}")

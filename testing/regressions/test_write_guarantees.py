@@ -771,7 +771,9 @@ def test_an_outage_of_meta_costs_a_volumes_only_host_nothing(lab):
     here, *elsewhere = lab.paths("volume-1/checkpoint")
     descriptor = os.open(here, os.O_WRONLY | os.O_CREAT)
     os.write(descriptor, b"checkpoint")
-    lab.do("cut", "meta-1")
+    # It still reaches the storage servers, without whose word it would let no session expire.
+    for mount in range(5):
+        lab.do("cut", "meta-1", "--from", f"mount-{mount}")
     time.sleep(3)
     looks = [in_thread(os.stat, path).settle(0.3) for path in elsewhere]
     wait_until(lambda: "session has expired" in lab.log("meta-1"), "the host's lease ends")

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum, value_parser};
 use indicatif::HumanBytes;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,23 @@ pub enum Workload {
     Append,
     /// Create, stat, read, list, rename and delete small files
     Metadata,
+    /// A fixed amount of the training job, phase by phase, with the time at which each host finished each
+    Phases,
+}
+
+/// A part of [`Workload::Phases`], which all hosts begin together.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ValueEnum)]
+pub enum Phase {
+    /// Write the data set
+    Load,
+    /// Take --seconds' worth of steps at --gibps, with appends to a shared log that is followed
+    Train,
+    /// Write, fsync and publish a checkpoint
+    Checkpoint,
+    /// Train while a checkpoint is written
+    Overlap,
+    /// Read the latest checkpoint, each part through a host other than its writer
+    Restore,
 }
 
 /// The system calls with which samples are read.
@@ -145,7 +163,7 @@ pub struct Options {
     // measure streaming, as in journal/file-reads.md.
     #[arg(long, conflicts_with = "zipf")]
     pub sequential: bool,
-    /// Ask for this many GiB/s in all, in place of the maximum (train, read)
+    /// Ask for this many GiB/s in all, in place of the maximum (train, read, phases)
     // Holds the load steady, and skips train's search; the gain was not measured. No reason for the default
     // is recorded. Set it to compare latencies or faults at one load. journal/benchmark.md describes the
     // search.
@@ -175,6 +193,24 @@ pub struct Options {
     /// Seconds between each host's appends to the shared log
     #[arg(long, help_heading = "Train", default_value_t = 0.1, value_parser = positive)]
     pub append_every: f64,
+
+    /// What to do, in order
+    #[arg(
+        long,
+        help_heading = "Phases",
+        value_delimiter = ',',
+        default_value = "load,train,checkpoint,restore,overlap,restore"
+    )]
+    pub phases: Vec<Phase>,
+    /// Keep the data set in this directory of MOUNT, for later runs with the same --data and --shards
+    #[arg(long, help_heading = "Phases", value_name = "NAME")]
+    pub keep: Option<String>,
+    /// As each phase ends, rank 0 appends what every host did in it to this file, as a line of JSON
+    #[arg(long, help_heading = "Phases", value_name = "FILE")]
+    pub record: Option<PathBuf>,
+    /// Ranks that follow and verify the shared log while it grows
+    #[arg(long, help_heading = "Phases", default_value_t = 4, value_parser = value_parser!(u32).range(1..))]
+    pub tailers: u32,
 
     /// Size of a whole checkpoint; 0 trains without [default: half of the data set; a quarter in train]
     #[arg(long, help_heading = "Checkpoints", value_parser = bytes)]
@@ -262,8 +298,9 @@ impl Plan {
         let hot = workload == Workload::Hot;
         let mounts = config.mounts.len();
         let data_bytes = options.data.unwrap_or_else(|| default_data_bytes(&config.mounts[0], cores));
-        let checkpoint_share = if workload == Workload::Train { 4 } else { 2 };
-        let default_access = if workload == Workload::Train { Access::Mixed } else { Access::Direct };
+        let trains = matches!(workload, Workload::Train | Workload::Phases);
+        let checkpoint_share = if trains { 4 } else { 2 };
+        let default_access = if trains { Access::Mixed } else { Access::Direct };
         let access = options.access.unwrap_or(default_access);
         Self {
             workload,
@@ -275,7 +312,9 @@ impl Plan {
             writers: threads(options.writers, if hot { 4 } else { mounts.max(8) }),
             hosts: threads(options.hosts, (cores / 4).min(8).max(mounts)),
             sizes: options.size.unwrap_or(match workload {
-                Workload::Train | Workload::Read | Workload::Checkpoint => Sizes { min: MIB, max: 8 * MIB },
+                Workload::Train | Workload::Read | Workload::Checkpoint | Workload::Phases => {
+                    Sizes { min: MIB, max: 8 * MIB }
+                }
                 Workload::Hot => Sizes { min: 64 * KIB, max: 64 * KIB },
                 Workload::Append => Sizes::RECORDS,
                 Workload::Metadata => Sizes { min: 4 * KIB, max: 4 * KIB },
@@ -285,6 +324,36 @@ impl Plan {
             checkpoint_bytes: options.checkpoint_size.unwrap_or(data_bytes / checkpoint_share),
             options,
         }
+    }
+
+    /// Refuses a run that would fail halfway, or that would ignore what it was asked to keep.
+    pub fn check(&self) -> Result<()> {
+        let Options { phases, keep, record, gibps, .. } = &self.options;
+        if self.workload != Workload::Phases {
+            ensure!(
+                keep.is_none() && record.is_none(),
+                "--keep and --record are only for the workload phases"
+            );
+            return Ok(());
+        }
+        let first = |wanted: &[Phase]| phases.iter().position(|phase| wanted.contains(phase));
+        let (trains, saves) =
+            (first(&[Phase::Train, Phase::Overlap]), first(&[Phase::Checkpoint, Phase::Overlap]));
+        ensure!(!phases[1..].contains(&Phase::Load), "load can only be the first of --phases");
+        ensure!(
+            trains.is_none() || gibps.is_some(),
+            "give --gibps, the rate at which the accelerators consume data"
+        );
+        ensure!(
+            trains.is_none() || phases[0] == Phase::Load || keep.is_some(),
+            "training needs a data set; begin --phases with load, or name an earlier run's with --keep"
+        );
+        ensure!(saves.is_none() || self.checkpoint_bytes > 0, "--checkpoint-size must be above 0");
+        ensure!(
+            first(&[Phase::Restore]).is_none_or(|restore| saves.is_some_and(|save| save < restore)),
+            "restore must come after checkpoint or overlap in --phases"
+        );
+        Ok(())
     }
 }
 

@@ -15,8 +15,9 @@ use rand_distr::Zipf;
 use rustix::fs::OFlags;
 
 use crate::config::{Access, MIB};
-use crate::job::{Job, On};
+use crate::job::{Job, On, Worker};
 use crate::pattern::Pattern;
+use crate::stats::Meter;
 
 /// The Zipf distribution picks a region of this size, and a sample starts anywhere in that region.
 pub const REGION_BYTES: u64 = 4 * MIB;
@@ -43,17 +44,17 @@ pub struct Shard {
 
 impl<'job> Corpus<'job> {
     pub fn write(job: &'job Job) -> Result<Self> {
-        let plan = &job.plan;
-        let shards = plan.options.shards as usize;
-        let shard_bytes = (plan.data_bytes / shards as u64).max(plan.sizes.max).next_multiple_of(PAGE_BYTES);
-        job.progress.phase(format!("writing {shards} shards of {}", HumanBytes(shard_bytes)));
-        job.spread(WRITERS, |worker| {
-            let mut mine = (worker.number..shards).step_by(worker.of);
-            mine.try_for_each(|shard| write_shard(job, worker.directory, shard, shard_bytes))
-        })?;
-        job.group.barrier()?;
+        let (shards, size) = (job.plan.options.shards, HumanBytes(shard_bytes(job)));
+        job.progress.phase(format!("writing {shards} shards of {size}"));
+        job.measure(&job.group, WRITERS, |worker, meter| write_shards(job, worker, meter))?;
+        Self::find(job)
+    }
 
-        let direct = Direct::probe(job, &shard_path(&job.directories[0], 0));
+    /// Opens shards that have been written.
+    pub fn find(job: &'job Job) -> Result<Self> {
+        let plan = &job.plan;
+        let (shards, shard_bytes) = (plan.options.shards as usize, shard_bytes(job));
+        let direct = Direct::probe(job, &shard_path(&job.data_directories[0], 0));
         let regions = Popularity::new(shards as u64 * shard_bytes.div_ceil(REGION_BYTES), plan.zipf)?;
         let mut corpus = Self { job, shard_bytes, direct, opened: Vec::new(), regions };
         if let Some(method) = plan.methods.iter().find(|method| !method.reopens) {
@@ -84,9 +85,9 @@ impl<'job> Corpus<'job> {
     }
 
     pub fn open(&self, mount: usize, shard: usize, access: Access) -> Result<Shard> {
-        let path = shard_path(&self.job.directories[mount], shard);
+        let path = shard_path(&self.job.data_directories[mount], shard);
         let file = self.direct(access).options().read(true).open(&path).on("open", &path)?;
-        // SAFETY: the shard is in this run's own directory, and the run never changes it.
+        // SAFETY: the shard is in the benchmark's own directory, and no run changes it.
         let mapping = (access == Access::Mmap).then(|| unsafe { Mmap::map(&file) });
         Ok(Shard { mapping: mapping.transpose().on("map", &path)?, file })
     }
@@ -97,19 +98,30 @@ pub fn shard_path(directory: &Path, shard: usize) -> PathBuf {
 }
 
 pub fn shard_pattern(job: &Job, shard: usize) -> Pattern {
-    job.pattern("shard").child(shard as u64)
+    let kept = job.plan.options.keep.as_ref().map(|name| Pattern::new(0).named(name));
+    kept.unwrap_or_else(|| job.pattern("shard")).child(shard as u64)
 }
 
-fn write_shard(job: &Job, directory: &Path, shard: usize, length: u64) -> Result<()> {
-    let path = shard_path(directory, shard);
+fn shard_bytes(job: &Job) -> u64 {
+    let plan = &job.plan;
+    (plan.data_bytes / u64::from(plan.options.shards)).max(plan.sizes.max).next_multiple_of(PAGE_BYTES)
+}
+
+/// Writes this worker's share of the shards.
+pub fn write_shards(job: &Job, worker: Worker, meter: &mut Meter) -> Result<()> {
+    let mut mine = (worker.number..job.plan.options.shards as usize).step_by(worker.of);
+    mine.try_for_each(|shard| write_shard(job, &job.data_directories[worker.mount], shard, meter))
+}
+
+fn write_shard(job: &Job, directory: &Path, shard: usize, meter: &mut Meter) -> Result<()> {
+    let (path, length) = (shard_path(directory, shard), shard_bytes(job));
     let file = File::create_new(&path).on("create", &path)?;
     let mut buffer = Buffer::new(WRITE_BYTES);
     for offset in (0..length).step_by(WRITE_BYTES) {
         job.check()?;
         buffer.truncate((length - offset) as usize);
         shard_pattern(job, shard).fill(offset, &mut buffer);
-        file.write_all_at(&buffer, offset).on("write", &path)?;
-        job.progress.moved(buffer.len());
+        meter.time(buffer.len(), || file.write_all_at(&buffer, offset).on("write", &path))?;
     }
     file.sync_all().on("fsync", &path)
 }

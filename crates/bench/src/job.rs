@@ -28,9 +28,11 @@ pub struct Job {
     pub background_group: Group,
     pub progress: Progress,
     pub ranks: usize,
-    rank: usize,
+    pub rank: usize,
     /// The scratch directory, as each mount shows it.
     pub directories: Vec<PathBuf>,
+    /// Where the data set is, likewise: in the scratch directory, unless it is to be kept.
+    pub data_directories: Vec<PathBuf>,
     stop: Arc<AtomicBool>,
 }
 
@@ -69,10 +71,23 @@ impl Job {
         }
         let [group, background_group] = Group::form(&config.ranks, || check(&stop))?;
         let plan = group.combine(Plan::new(config), |first, _| first)?;
+        plan.check()?;
         let name = format!("catena-bench-{:016x}", plan.seed);
-        let directories = config.mounts.iter().map(|mount| mount.join(&name)).collect();
+        let on_each_mount = |name| config.mounts.iter().map(|mount| mount.join(name)).collect();
+        let directories = on_each_mount(&name);
+        let data_directories = on_each_mount(plan.options.keep.as_ref().unwrap_or(&name));
         let (rank, ranks) = (config.ranks.rank as usize, config.ranks.count as usize);
-        let job = Self { plan, group, background_group, progress, ranks, rank, directories, stop };
+        let job = Self {
+            plan,
+            group,
+            background_group,
+            progress,
+            ranks,
+            rank,
+            directories,
+            data_directories,
+            stop,
+        };
         job.once(&job.group, |directory| fs::create_dir(directory).on("create", directory))?;
         job.await_directories()?;
         Ok(job)
@@ -113,7 +128,7 @@ impl Job {
 
     /// The contents of the file or family of files with this name.
     pub fn pattern(&self, name: &str) -> Pattern {
-        name.bytes().fold(Pattern::new(self.plan.seed), |pattern, byte| pattern.child(byte.into()))
+        Pattern::new(self.plan.seed).named(name)
     }
 
     pub fn meter(&self, start: Instant) -> Meter<'_> {
@@ -155,13 +170,22 @@ impl Job {
         count: usize,
         work: impl Fn(Worker, &mut Meter) -> Result<()> + Sync,
     ) -> Result<Stats> {
+        group.combine(Stats::sum(self.measure_each(group, count, work)?), Stats::merge)
+    }
+
+    /// Likewise, but returns what each worker of this rank measured, without waiting for the other ranks' ends.
+    pub fn measure_each(
+        &self,
+        group: &Group,
+        count: usize,
+        work: impl Fn(Worker, &mut Meter) -> Result<()> + Sync,
+    ) -> Result<Vec<Stats>> {
         group.barrier()?;
         let start = Instant::now();
-        let all_stats = self.spread(count, |worker| {
+        self.spread(count, |worker| {
             let mut meter = self.meter(start);
             work(worker, &mut meter).map(|()| meter.finish())
-        })?;
-        group.combine(Stats::sum(all_stats), Stats::merge)
+        })
     }
 
     /// Runs `work` on `count` threads. The first to fail stops the others, and its error is returned.

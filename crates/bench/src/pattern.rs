@@ -59,6 +59,11 @@ impl Pattern {
         Self::new(hash(!self.seed, index))
     }
 
+    /// An unrelated pattern for each `name`.
+    pub fn named(self, name: &str) -> Self {
+        name.bytes().fold(self, |pattern, byte| pattern.child(byte.into()))
+    }
+
     /// A number that is as arbitrary as the pattern, and as repeatable.
     pub fn number(self) -> u64 {
         self.seed

@@ -57,12 +57,7 @@ impl Report {
     pub fn json(&self) -> Value {
         let mut object = self.operations.first().map(|(_, stats)| summary(stats)).unwrap_or_default();
         object.extend(self.fields.clone());
-        let operations = self.operations.iter().map(|(name, stats)| {
-            let mut operation = summary(stats);
-            operation.insert("timeline".into(), timeline(stats));
-            (name.replace(' ', "_"), Value::Object(operation))
-        });
-        object.insert("operations".into(), Value::Object(operations.collect()));
+        object.insert("operations".into(), operations_json(&self.operations));
         object.into()
     }
 
@@ -103,6 +98,16 @@ fn row(name: &str, cells: impl IntoIterator<Item = String>) -> String {
 
 fn ms(duration: Duration) -> f64 {
     duration.as_secs_f64() * 1000.0
+}
+
+/// The figures and the timeline of each kind of operation.
+pub(crate) fn operations_json(operations: &[(&str, Stats)]) -> Value {
+    let operations = operations.iter().map(|(name, stats)| {
+        let mut operation = summary(stats);
+        operation.insert("timeline".into(), timeline(stats));
+        (name.replace(' ', "_"), Value::Object(operation))
+    });
+    Value::Object(operations.collect())
 }
 
 fn summary(stats: &Stats) -> Map<String, Value> {

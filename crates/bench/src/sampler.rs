@@ -61,7 +61,7 @@ impl<'corpus> Sampler<'corpus> {
         let (corpus, mount, method) = (self.corpus, self.mount, self.methods[self.next_method]);
         self.next_method = (self.next_method + 1) % self.methods.len();
         let sample = self.choose(corpus.direct(method.access).alignment());
-        let path = || shard_path(&corpus.job.directories[mount], sample.shard).display().to_string();
+        let path = || shard_path(&corpus.job.data_directories[mount], sample.shard).display().to_string();
         let checked = meter.time(sample.length, || {
             if !method.reopens {
                 let shard = &corpus.opened[mount][sample.shard];

@@ -83,6 +83,11 @@ impl Stats {
         self.totals().operations as f64 / self.elapsed.as_secs_f64().max(f64::MIN_POSITIVE)
     }
 
+    /// The sum of all the latencies, to within 1%.
+    pub fn waited(&self) -> Duration {
+        Duration::from_nanos(self.waits.iter().map(|(wait, count)| wait * count).sum())
+    }
+
     /// The latency that `percent` of operations did not exceed.
     pub fn percentile(&self, percent: f64) -> Duration {
         let totals = self.totals();

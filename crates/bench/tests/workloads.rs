@@ -162,6 +162,64 @@ fn ranks_run_one_job_and_agree_on_its_result() {
     }
 }
 
+/// Ten steps, whatever the machine's speed: six hosts take 1.5 MiB a step, or 15.6 ms' worth at this rate.
+const TEN_STEPS: &str = "--size 64K --gibps 0.09375 --seconds 0.15";
+
+#[test]
+fn phases_record_every_host_of_every_rank() {
+    let (directory, record) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let arguments = format!("phases {TEN_STEPS} --checkpoint-size 6M --record {}", record.path().display());
+    for result in three_ranks(directory.path(), &arguments, None) {
+        result.unwrap();
+    }
+    assert_empty(directory.path());
+
+    let lines = fs::read_to_string(record.path()).unwrap();
+    let phases: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let done: Vec<_> = phases
+        .iter()
+        .map(|phase| (phase["name"].as_str().unwrap(), phase["bytes"].as_u64().unwrap() >> 20))
+        .collect();
+    let alone = [("load", 16), ("train", 15), ("checkpoint", 6), ("restore", 6)];
+    assert_eq!(done, [&alone[..], &[("train, saving", 15), ("save, training", 6), ("restore", 6)]].concat());
+    for phase in &phases {
+        let ranks: Vec<_> =
+            phase["hosts"].as_array().unwrap().iter().map(|host| host["rank"].clone()).collect();
+        assert_eq!(ranks, [0, 0, 1, 1, 2, 2]);
+    }
+    assert_eq!(phases[1]["steps"].as_array().unwrap().len(), 10);
+}
+
+#[test]
+fn a_kept_data_set_is_read_and_checked_by_later_runs() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |phases| bench(directory.path(), &format!("phases {TEN_STEPS} --keep kept --phases {phases}"));
+    run("load").unwrap();
+    assert!(format!("{:#}", run("load").unwrap_err()).contains("exists"));
+    run("train").unwrap();
+    for shard in fs::read_dir(directory.path().join("kept")).unwrap() {
+        fs::write(shard.unwrap().path(), vec![0; 4 << 20]).unwrap();
+    }
+    assert!(format!("{:#}", run("train").unwrap_err()).contains("wrong byte"));
+}
+
+#[test]
+fn phases_that_cannot_run_are_refused_before_anything_is_written() {
+    for (arguments, reason) in [
+        ("phases", "give --gibps"),
+        ("phases --gibps 1 --phases train", "needs a data set"),
+        ("phases --phases restore,checkpoint", "restore must come after"),
+        ("phases --phases checkpoint,load", "only be the first"),
+        ("phases --phases checkpoint --checkpoint-size 0", "above 0"),
+        ("train --keep kept", "only for the workload phases"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let error = bench(directory.path(), arguments).unwrap_err().to_string();
+        assert!(error.contains(reason), "{arguments}: {error}");
+        assert_empty(directory.path());
+    }
+}
+
 #[test]
 fn a_rank_that_stops_fails_the_others() {
     let directory = tempfile::tempdir().unwrap();

@@ -1,6 +1,7 @@
 //! `catena demo`: the main job on a throwaway cluster, first healthy and then losing a server.
 
 use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -28,6 +29,10 @@ struct Bench {
 
 pub fn run() -> Result<()> {
     let binary = std::env::current_exe()?;
+    if !crate::run::is_preloaded()? {
+        let error = crate::run::preloaded(&binary)?.args(std::env::args_os().skip(1)).exec();
+        return Err(error).context("cannot start again under the preloaded library");
+    }
     let step = Step::begin("Starting a cluster");
     let lab = ScratchLab::up(&binary, &Options::default())?;
     step.end();

@@ -4,6 +4,7 @@ mod abandon;
 mod accept;
 mod backup;
 mod cluster;
+mod confirm_off;
 mod credentials;
 mod demo;
 mod doctor;
@@ -20,6 +21,7 @@ mod notify;
 mod quota;
 mod remount;
 mod rollbacks;
+mod run;
 mod settings;
 mod silent_hosts;
 mod snapshot;
@@ -63,6 +65,8 @@ enum Command {
     Mount(catena_mount::Config),
     /// Move a running mount to this release, or to new settings, without disturbing the programs that use it
     Remount(remount::Options),
+    /// Run a program so that it reads Catena's mounts faster, through a preloaded library
+    Run(run::Options),
     /// Take, list, delete and restore read-only snapshots of a directory on a mount
     #[command(subcommand)]
     Snapshot(snapshot::Command),
@@ -80,6 +84,8 @@ enum Command {
     Drain(drives::Drain),
     /// Declare that a dead server, drive or client host will never return, and stop waiting for it
     Forget(forget::Options),
+    /// Confirm that silent servers are switched off, and not just cut off, when `trust`, `abandon` or `restore` asks for that
+    ConfirmOff(confirm_off::Options),
     /// Add a drive to a running storage server, or remove one
     #[command(subcommand)]
     Drive(drives::Change),
@@ -227,6 +233,7 @@ fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
     let outcome = match command {
         Command::Mount(config) => catena_mount::run(config, &settings.text, notify::ready),
         Command::Remount(options) => remount::run(options),
+        Command::Run(options) => return run::run(&options),
         Command::Snapshot(command) => return snapshot::run(&command),
         Command::Status(options) => return status::run(&options),
         Command::Top(options) => top::run(&options),
@@ -235,6 +242,7 @@ fn run(command: Command, settings: &Settings) -> Result<ExitCode> {
         Command::Doctor(options) => doctor::run(&options, settings),
         Command::Drain(drain) => drives::drain(&drain),
         Command::Drive(change) => drives::change(&change),
+        Command::ConfirmOff(options) => confirm_off::run(options),
         Command::Forget(options) => forget::run(options),
         Command::Graft(graft) => graft::run(&graft),
         Command::Quota(options) => quota::run(&options),

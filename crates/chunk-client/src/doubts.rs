@@ -37,10 +37,7 @@ pub trait Arbiter {
     fn era(&self, volume: VolumeId) -> Era;
 
     /// Whether the members of a chain that withholds reads have every write to the chunk. After `false` the caller may retry.
-    /// Meta cannot tell while [`Gate::SettledFiles`](catena_types::Gate::SettledFiles) is shut, and is not asked.
-    fn is_settled(&self, _query: DoubtQuery, _is_wanted: &dyn Fn() -> bool) -> bool {
-        false
-    }
+    fn is_settled(&self, query: DoubtQuery, is_wanted: &dyn Fn() -> bool) -> bool;
 }
 
 /// What a verdict has cleared on one chain.
@@ -64,6 +61,12 @@ impl ChunkClient {
     /// The chains that have ever been rolled back, each with its latest known version.
     pub fn rolled_back_chains(&self) -> Vec<(ChainId, ChainVersion)> {
         self.0.table.view().rolled_back.iter().map(|(&chain, &version)| (chain, version)).collect()
+    }
+
+    /// Whether bytes that the chain serves now may be put in doubt later, because an operator has vouched for its drives.
+    /// A doubt covers only its own chain, so a copy of such bytes should stay there.
+    pub fn may_come_into_doubt(&self, chain: ChainId) -> bool {
+        self.0.table.view().rolled_back.contains_key(&chain)
     }
 
     /// The chains that withhold reads, each with its latest known version.

@@ -298,6 +298,7 @@ impl Client {
     pub fn shutdown(&self) -> Result<()> {
         self.core.is_stopping.store(true, SeqCst);
         let outcome = self.core.flush_all().inspect_err(|_| self.core.is_stopping.store(false, SeqCst))?;
+        self.core.revoke_all_loans();
         for session in self.core.sessions.all() {
             session.leave();
         }
@@ -463,7 +464,7 @@ impl Core {
     }
 }
 
-fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<()> {
+pub(crate) fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<()> {
     let thread = catena_wire::without_signals(|| thread::Builder::new().name(name.into()).spawn(work));
     thread.map(drop).map_err(|error| Error::io(format!("cannot start the {name} thread: {error}")))
 }

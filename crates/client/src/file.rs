@@ -53,7 +53,7 @@ impl Client {
         creator: Creator,
         options: OpenOptions,
     ) -> Result<(Attributes, Handle)> {
-        let unsynced = unsynced_by(options.sync);
+        let unsynced = unsynced_by(options.sync, options.append);
         let new = NewInode { wants_ownership: options.write, unsynced, ..creator.new_inode(Kind::File) };
         let (inode, attributes) = self.core.create(parent, name, new)?;
         if let Some(owner) = inode.state.lock().owner.as_mut().filter(|_| !options.sync) {
@@ -88,6 +88,18 @@ impl Client {
 
     pub fn is_open_for_writing(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().writable_opens > 0)
+    }
+
+    pub fn has_handle(&self, handle: Handle) -> bool {
+        self.core.handles.get(handle).is_ok()
+    }
+
+    /// Whether a new read-only handle would behave as this one does: it can still read, and no lock of this host is on its file.
+    pub fn is_plain_reader(&self, handle: Handle) -> bool {
+        self.core.handles.get(handle).is_ok_and(|file| {
+            let state = file.inode.state.lock();
+            !file.options.write && !file.has_lost_file(&state) && !state.locks.holds_any()
+        })
     }
 
     pub fn is_writable(&self, handle: Handle) -> bool {
@@ -270,6 +282,10 @@ impl State {
     pub fn record_opened(&mut self, options: OpenOptions) {
         self.opens += 1;
         self.writable_opens += u32::from(options.write);
+        if options.write {
+            // A store to a mapping changes the file with no request.
+            self.data.loans.revoke();
+        }
     }
 
     fn record_closed(&mut self, options: OpenOptions) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_os::clock;
+use catena_types::extension::Referees;
 use catena_types::{FormatLevel, Moment};
 use catena_wire::meta::{
     self, AfterCommit, Claim, InodeInfo, LeaseMode, Notice, Operation, PendingAppend, Recall, Release, Reply,
@@ -345,6 +346,10 @@ fn await_shared_writers(inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
 }
 
 impl LeaseHolder for Core {
+    fn referees(&self) -> Referees {
+        self.io.chunks.referees()
+    }
+
     fn format_level(&self) -> FormatLevel {
         self.io.chunks.format_level()
     }

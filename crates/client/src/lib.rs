@@ -62,7 +62,7 @@ pub use catena_wire::meta::{
     ScheduleInfo, Serial, SetIdRule, SnapshotInfo, VolumeId, XattrMode,
 };
 pub use client::{Client, ClientHealth, Config, Prepared, Usage};
-pub use data_cache::ReadKind;
+pub use data_cache::{ReadKind, Stream};
 pub use error::{Error, Result};
 pub use following::SizeNotice;
 pub use handle::cursor::DirectoryEntry;
@@ -74,6 +74,7 @@ pub use lost_locks::{Caller, Holders, Inspector};
 pub use names::Entry;
 pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
 pub use read::keeper::LeaseKeeper;
+pub use read::loans::{Borrower, Loan, LoanRequest};
 pub use read::pages::{PageLease, StalledPages};
 pub use write::{
     KernelOffset, LongWrite, Merge, Rivals, WriteKind, WriteOptions, ZeroCopyBuffer, in_parallel,

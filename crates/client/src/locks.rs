@@ -77,6 +77,15 @@ impl Client {
                 .is_ok_and(|file| file.inode.state.lock().locks.may_give_up(&lock))
     }
 
+    /// Whether a lock is held through the handle, or has been lost. False once its release has been announced.
+    pub fn has_lock(&self, handle: Handle) -> bool {
+        let is_used = |file: &OpenFile| file.inode.state.lock().locks.is_used_by(handle);
+        self.core.has_used_locks.load(SeqCst)
+            && self.core.handles.get(handle).is_ok_and(|file| {
+                !file.is_closing() && (is_used(&file) || self.core.lost_locks.contains(handle))
+            })
+    }
+
     /// Whether a close of the handle by this owner may drop a lock.
     pub fn may_close_unlock(&self, handle: Handle, lock_owner: u64) -> bool {
         self.core.has_used_locks.load(SeqCst)

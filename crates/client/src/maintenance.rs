@@ -32,6 +32,7 @@ impl Core {
         while !self.sessions.is_stopped() {
             thread::sleep(INTERVAL);
             let now = Moment::now();
+            self.sessions.all().iter().for_each(|session| session.extend_if_due(&self.io.chunks));
             self.compensate_for_stalls(now);
             self.tasks.grow_for_stuck_jobs(TASK_THREADS);
             self.recalls.grow_for_stuck_jobs(RECALL_THREADS);

@@ -151,6 +151,7 @@ impl Leadership {
             *self.seen.lock() = vec![term.position()];
         });
         term.start_committing(roster, self.metrics.commits.clone())?;
+        crate::revocations::start(&term)?;
         let collect_and_follow = async {
             term.await_witnesses().await;
             collector::start(&term, self.settings.volume)?;

@@ -25,6 +25,7 @@ mod metrics;
 mod relay;
 #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 pub mod restore;
+mod revocations;
 mod rollbacks;
 mod room_claims;
 mod stalled_commits;
@@ -98,7 +99,8 @@ pub struct Config {
 
     /// For tests only: release changes without the witnesses that have not answered for half a second
     // Lets a test freeze every storage server, to hold a write in flight while meta goes on. Off because an old copy of
-    // the store can then be served. Never turn it on elsewhere. See journal/named-witnesses.md.
+    // the store can then be served. Hosts cannot extend their leases either, so that sessions expire without those servers.
+    // Never turn it on elsewhere. See journal/named-witnesses.md.
     #[arg(long, hide = true)]
     pub unsafe_skip_silent_witnesses: bool,
 

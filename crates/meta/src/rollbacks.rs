@@ -1,11 +1,11 @@
-//! Tells a volume of the chains that have been rolled back, inspects chunks on them for it, and lets the leader's own reads and writes ask it about chunks.
+//! Tells a volume of the chains that have been rolled back or are unproven, inspects chunks on them for it, and lets the leader's own reads and writes ask it about chunks.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use catena_chunk_client::{Arbiter, Deadline, Error, Outcome, Piece};
 use catena_os::{clock, thread};
-use catena_types::Era;
+use catena_types::{Era, Feature};
 use catena_wire::manager::{MAX_CHAINS_ASKED, Request, Response};
 use catena_wire::meta::{DoubtQuery, Verdict, VolumeId};
 use catena_wire::task::sleep;
@@ -42,7 +42,21 @@ async fn learn_for_ever(term: &Arc<Term>, volume: VolumeId) {
                 answer => tracing::warn!(?answer, "calls on rolled back chains wait until a manager answers"),
             }
         }
+        learn_what_is_settled(term, volume).await;
         sleep(INTERVAL).await;
+    }
+}
+
+async fn learn_what_is_settled(term: &Arc<Term>, volume: VolumeId) {
+    if !term.chunks.format_level().allows(Feature::SettledFiles) {
+        return;
+    }
+    let withholding = term.chunks.withholding_chains();
+    for chains in term.with_volume(|it| it.follow_unproven(&withholding)).chunks(MAX_CHAINS_ASKED) {
+        let request = Request::Settled(volume.0.into(), chains.to_vec());
+        let answer = term.chunks.manager().call(&request, TIMEOUT, clock::now() + 2 * TIMEOUT).await;
+        let Ok(Response::Settled(settled)) = answer else { return };
+        term.with_volume(|it| it.learn_settled(settled));
     }
 }
 
@@ -88,6 +102,10 @@ pub struct OwnVolume<'a>(pub &'a Arc<Term>);
 impl Arbiter for OwnVolume<'_> {
     fn judge(&self, query: DoubtQuery, _: &dyn Fn() -> bool) -> Option<Verdict> {
         self.0.with_volume(|volume| volume.judge(query)).ok().filter(|_| self.0.confirm())
+    }
+
+    fn is_settled(&self, query: DoubtQuery, _: &dyn Fn() -> bool) -> bool {
+        self.0.with_volume(|volume| volume.is_settled(query)) && self.0.confirm()
     }
 
     /// No meta server outlives a restore of its volume.

@@ -14,6 +14,7 @@
 
 mod adapter;
 mod buffering;
+mod bypass;
 mod calls;
 mod fuse;
 #[cfg(fuzzing)]

@@ -67,6 +67,7 @@ pub fn measure(calls: &Calls, client: &Client, encoder: &mut Encoder) {
     encoder.gauge("catena_mount_write_behind_bytes", &[], health.write_behind_bytes, "Written, and not yet on the chains.");
     encoder.gauge("catena_mount_cached_bytes", &[], health.cached_bytes, "File data that has been read and kept.");
     encoder.gauge("catena_mount_read_ahead_bytes", &[], health.read_ahead_bytes, "Fetched ahead, and not yet read.");
+    crate::bypass::tally::measure(encoder);
     let paused = paused::count() + calls.metrics.mapped.get().map_or(0, |it| it.paused_by_supervisor().load(Relaxed));
     for (name, count, help) in [
         ("catena_mount_paused_processes_total", paused, "Processes that were paused, so that they could not use stale pages."),

@@ -174,6 +174,9 @@ impl Server {
         let (table_file, followed) = link.await_table()?;
         let followed_file = followed.as_fd().try_clone_to_owned()?;
         let table = RecoveryTable::open(table_file.try_clone()?).context("cannot open the recovery table")?;
+        if role != REPLACEMENT {
+            std::thread::sleep(catena_bypass::MAX_LOAN);
+        }
         let client = prepared.resume(table.clone()).context("cannot reach the cluster")?;
         let root = root::find(&client, &config.subdir, &table)?;
         if role == FIRST && !client.is_immutable(root) {

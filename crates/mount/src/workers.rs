@@ -303,7 +303,7 @@ impl Workers {
         if request.header.opcode == opcode::RELEASE
             && let Ok(handle) = request.arguments.clone().take()
         {
-            self.adapter.client.announce_release(Handle(handle));
+            self.adapter.announce_release(Handle(handle));
             self.adapter.split.release(handle);
         }
     }

@@ -82,6 +82,11 @@ pub enum Feature {
     SessionAddresses,
     /// Meta stores which files are incomplete in each snapshot, so that a new leader can still name them.
     SnapshotOmissions,
+    /// Every client tells meta before its first write in place under a shared lease, so a dead appender costs one fence. An earlier
+    /// client would overwrite unannounced.
+    AnnouncedOverwrites,
+    /// A file that has lost only appends can be renamed. An earlier meta server would not record a later loss of stores.
+    RotatedLogs,
     /// Finalising has compared the copies by their hashes if any block had only a CRC, so drives need not look for one.
     ComparedCopies,
     /// A chain's members serve on each other's promises while no manager answers, and hosts extend their leases through
@@ -117,6 +122,7 @@ impl Feature {
             Self::LostListsRequired | Self::DatedFormerHolders | Self::StoredClaims => FormatLevel(6),
             Self::LockedMappings | Self::MovedChunks => FormatLevel(6),
             Self::SessionAddresses | Self::SnapshotOmissions => FormatLevel(7),
+            Self::AnnouncedOverwrites | Self::RotatedLogs => FormatLevel(7),
             Self::ComparedCopies => FormatLevel(7),
             Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(7),
             Self::ShortAppends | Self::RequestsForManyChains | Self::NextGroups => FormatLevel(7),
@@ -126,9 +132,6 @@ impl Feature {
     /// What keeps the feature off even at its level.
     const fn gate(self) -> Option<Gate> {
         Some(match self {
-            Self::LeasesThroughOutages => Gate::LeasesThroughOutages,
-            Self::SettledFiles => Gate::SettledFiles,
-            Self::CutThrough => Gate::CutThrough,
             Self::ShortAppends => Gate::ShortAppends,
             Self::RequestsForManyChains => Gate::RequestsForManyChains,
             Self::NextGroups => Gate::NextGroups,

@@ -13,8 +13,8 @@ macro_rules! bugs {
         }
 
         impl Bug {
-    /// Those that a test of the planner or of a volume plants for itself.
-    pub const FOR_MODEL_TESTS: &[Self] = &[Self::SilentChainTakenForStopped, Self::LastPromisesNotAwaited, Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
+    /// Those that a test of a chain, of the planner or of a volume plants for itself.
+    pub const FOR_MODEL_TESTS: &[Self] = &[Self::EarlierLossForgotten, Self::LostStoresTakenForAppends, Self::SharedLocksOvertake, Self::SharedLocksPauseForEver, Self::StagedFenceIgnored, Self::SilentChainTakenForStopped, Self::LastPromisesNotAwaited, Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated, Self::ExpiryWithoutReferee, Self::EarlyRefereeBelieved, Self::SettledForGood, Self::ReopenedFileSettled];
 
             pub const ALL: &[Self] = &[$(Self::$name,)*];
         }
@@ -32,6 +32,8 @@ bugs! {
     NoDuplicateCheck,
     /// The head ignores a file's fence.
     NoFenceCheck,
+    /// A fence whose commit a power cut has lost does not rule out the writes that only heirs have staged.
+    StagedFenceIgnored,
     /// A new head numbers its writes as the first head did.
     ReusedVersion,
     /// A dirty read is answered with the local committed version.
@@ -84,6 +86,10 @@ bugs! {
     NewRefereeBelieved,
     /// A host whose lease has ended takes an extension from members that may never have heard of its expiry.
     NewRefereesAfterGap,
+    /// Meta expires a silent host without the word of a referee.
+    ExpiryWithoutReferee,
+    /// Meta takes the word of a referee from before the host's ordinary lease had ended.
+    EarlyRefereeBelieved,
     /// The operator may replace or abandon a chain whose members are only silent.
     SilentChainTakenForStopped,
     /// That order is carried out as soon as one member has stopped.
@@ -192,6 +198,16 @@ bugs! {
     ReadIgnoresRangeLeases,
     /// Meta leases a hole that one of its own jobs is filling.
     LeasedWhileCreated,
+    /// Meta fences only the end of a file whose lost writer was allowed to write in place.
+    OverwriterTakenForAppender,
+    /// A file counts as a log, and can be renamed, if its latest loss was of appends, whatever it had lost before.
+    EarlierLossForgotten,
+    /// Such a file can be renamed although it has since lost stores.
+    LostStoresTakenForAppends,
+    /// Shared locks are granted although an exclusive one is waiting.
+    SharedLocksOvertake,
+    /// Shared locks wait for as long as an exclusive one does, although its holders may be waiting for them.
+    SharedLocksPauseForEver,
     /// Meta promises room again as soon as it has been written, before the drives have been measured anew.
     SpentRoomForgotten,
     /// The manager offers every volume all the room.
@@ -218,6 +234,10 @@ bugs! {
     ShortChunkPadded,
     /// A drive vouches for writes that may still be in its cache.
     SettledAtOnce,
+    /// Meta answers for an unproven chain from what it knew of an earlier version.
+    SettledForGood,
+    /// Any file that is written again after a power cut counts as settled.
+    ReopenedFileSettled,
     /// A chunk that has grown again after a cut still counts as only cut.
     RegrowthUnrecorded,
     /// Meta releases a change without its witnesses once it has waited for a while.
@@ -352,6 +372,7 @@ impl Bug {
         Self::SizeIgnoresRangeLeases,
         Self::ReadIgnoresRangeLeases,
         Self::LeasedWhileCreated,
+        Self::OverwriterTakenForAppender,
     ];
 }
 

@@ -4,6 +4,7 @@ import contextlib
 import importlib
 import json
 import os
+import re
 import shlex
 import shutil
 import signal
@@ -66,9 +67,21 @@ class Lab:
     def catena(self, *words, **options):
         return self.run(self.binary, *words, **options)
 
-    def admin(self, command, *words, **options):
-        """An operator's command on this cluster, as in `admin("restore volume", "--from", backup)`."""
-        return self.catena(*command.split(), self.directory, *words, **options)
+    def admin(self, command, *words, check=True, **options):
+        """An operator's command on this cluster, as in `admin("restore volume", "--from", backup)`.
+
+        If it asks for `catena confirm-off`, this confirms those servers that are indeed off, and repeats it.
+        """
+        line = [*command.split(), self.directory, *words]
+        finished = self.catena(*line, check=False, **options)
+        named = re.search(r"`catena confirm-off --servers (\S+)`", finished.stderr)
+        if named and (off := [server for server in named[1].split(",") if not self.is_running(server)]):
+            self.catena("confirm-off", self.directory, "--servers", ",".join(off))
+            finished = self.catena(*line, check=False, **options)
+        assert finished.status == 0 or not check, (
+            f"{shlex.join(map(str, line))} failed: {finished.stdout}{finished.stderr}"
+        )
+        return finished
 
     def do(self, verb, *words, **options):
         """`catena lab VERB`, as in `do("cut", "mount-0", "--from", "meta-0")`."""

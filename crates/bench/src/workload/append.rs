@@ -63,6 +63,15 @@ impl<'job> Log<'job> {
 
     /// Each writer appends a record every `interval`, until the time or its share of the space is used up.
     pub fn append(&self, duration: Duration, interval: Duration) -> Result<Appended> {
+        self.append_while(|next| next < duration, interval)
+    }
+
+    /// Likewise, for as long as `goes_on` accepts the time of the next record, counted from now.
+    pub fn append_while(
+        &self,
+        goes_on: impl Fn(Duration) -> bool + Sync,
+        interval: Duration,
+    ) -> Result<Appended> {
         let start = Instant::now();
         self.job.spread(self.writers, |worker| {
             let path = worker.directory.join(&self.name);
@@ -71,10 +80,13 @@ impl<'job> Log<'job> {
             let (mut record, mut count, mut written) = (Vec::new(), 0, 0);
             // Writers that wait between records are staggered, so that their appends do not arrive in bursts.
             let mut due = start + interval.mul_f64(worker.number as f64 / worker.of as f64);
-            while due.max(Instant::now()) < start + duration
+            while goes_on(due.max(Instant::now()) - start)
                 && written < self.job.plan.data_bytes / worker.of as u64
             {
-                self.job.sleep_until(due)?;
+                if self.job.before(due)? {
+                    self.job.sleep_until(due.min(Instant::now() + POLL))?;
+                    continue;
+                }
                 self.compose(worker.number as u32, count, &mut record);
                 let taken = meter.time(record.len(), || file.write(&record).on("append to", &path))?;
                 ensure!(taken == record.len(), "{} took only part of a record", path.display());
@@ -93,11 +105,13 @@ impl<'job> Log<'job> {
         self.job.group.combine(Stats::sum(all_stats), Stats::merge)
     }
 
-    /// On rank 0, follows the file until it is sealed and every record has been seen.
+    /// Follows the file on rank 0 alone.
     pub fn verify(&self) -> Result<()> {
-        if !self.job.leads() {
-            return Ok(());
-        }
+        if self.job.leads() { self.follow() } else { Ok(()) }
+    }
+
+    /// Reads and checks the file until it is sealed and every record has been seen.
+    pub fn follow(&self) -> Result<()> {
         let path = self.path();
         let file = File::open(&path).on("open", &path)?;
         let mut seen = vec![0; self.job.ranks * self.writers];

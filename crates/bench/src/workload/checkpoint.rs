@@ -102,6 +102,16 @@ impl<'job> Series<'job> {
 
     /// Writes and publishes the next checkpoint, and returns when that began and ended.
     pub fn save(&mut self, bytes: u64, times: &mut Times) -> Result<Range<Instant>> {
+        let (span, each) = self.save_each(bytes)?;
+        let mut writes = self.group.combine(Stats::sum(each), Stats::merge)?;
+        writes.elapsed = span.end - span.start;
+        times.durable.push(writes.elapsed);
+        times.writes.extend(writes);
+        Ok(span)
+    }
+
+    /// Likewise, and also returns what each writer of this rank measured.
+    pub fn save_each(&mut self, bytes: u64) -> Result<(Range<Instant>, Vec<Stats>)> {
         (self.saved, self.latest_bytes) = (self.saved + 1, bytes);
         let (job, published) = (self.job, name(self.saved));
         let partial = format!("{published}.partial");
@@ -110,23 +120,25 @@ impl<'job> Series<'job> {
         job.once(self.group, |directory| {
             fs::create_dir(directory.join(&partial)).on("create in", directory)
         })?;
-        let mut writes = job.measure(self.group, self.writers, |worker, meter| {
+        let writes = job.measure_each(self.group, self.writers, |worker, meter| {
             self.write(&self.part(worker, &partial, worker.number), meter)
         })?;
+        self.group.barrier()?;
         job.once(self.group, |directory| {
             fs::rename(directory.join(&partial), directory.join(&published)).on("rename in", directory)
         })?;
-        let end = Instant::now();
-        writes.elapsed = end - start;
-        times.durable.push(end - start);
-        times.writes.extend(writes);
-        Ok(start..end)
+        Ok((start..Instant::now(), writes))
+    }
+
+    /// Reads the latest checkpoint, and returns what each reader of this rank measured.
+    pub fn restore_each(&self) -> Result<Vec<Stats>> {
+        self.job.measure_each(self.group, self.writers, |worker, meter| {
+            self.read(&self.part(worker, &name(self.saved), worker.neighbour), meter)
+        })
     }
 
     pub fn restore_and_prune(&self, times: &mut Times) -> Result<()> {
-        times.reads.extend(self.job.measure(self.group, self.writers, |worker, meter| {
-            self.read(&self.part(worker, &name(self.saved), worker.neighbour), meter)
-        })?);
+        times.reads.extend(self.group.combine(Stats::sum(self.restore_each()?), Stats::merge)?);
         if self.saved > 1 {
             let previous = name(self.saved - 1);
             times.deletes.extend(self.job.measure(self.group, 1, |worker, meter| {

@@ -4,6 +4,7 @@ mod append;
 mod checkpoint;
 mod hot;
 mod metadata;
+mod phases;
 mod read;
 mod train;
 
@@ -19,5 +20,6 @@ pub fn run(job: &Job) -> anyhow::Result<Report> {
         Workload::Hot => hot::run(job),
         Workload::Append => append::run(job),
         Workload::Metadata => metadata::run(job),
+        Workload::Phases => phases::run(job),
     }
 }

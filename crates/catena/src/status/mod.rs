@@ -66,6 +66,8 @@ pub struct Report {
     pub hot_files: Vec<HotFile>,
     /// Only while some chain serves nothing.
     files_at_risk: Option<FilesAtRisk>,
+    /// Only while some chain waits for `catena trust`: the files that wait with it.
+    waiting_files: Option<FilesAtRisk>,
     silent_hosts: Vec<SilentHost>,
 }
 
@@ -85,12 +87,15 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     if options.lost_files {
         let status = cluster.status()?;
         let print = |path: String| options.output.report(&path, &path);
-        return search(&cluster, &status, &status.abandoned, Duration::MAX, print)
+        return search(&cluster, &status, Sought::All(&status.abandoned), Duration::MAX, print)
             .map(|()| ExitCode::SUCCESS);
     }
     let mut report = Report::fetch(&cluster, &Names::new(cluster.endpoint.clone()))?;
     report.files_at_risk =
         (!report.status.unavailable.is_empty()).then(|| files_at_risk(&cluster, &report.status));
+    let unproven = Vec::from_iter(report.status.unproven.iter().map(|chain| chain.chain));
+    report.waiting_files =
+        (!unproven.is_empty()).then(|| gather(&cluster, &report.status, Sought::Unsettled(&unproven)));
     report.silent_hosts = silent_hosts::fetch(&cluster, &report.status);
     options.output.report(&report, render::report(&report, options))?;
     let is_failure = options.strict || report.health.affects_applications();
@@ -146,6 +151,7 @@ impl Report {
             hot_files: names.hot_files(&status),
             status,
             files_at_risk: None,
+            waiting_files: None,
             silent_hosts: Vec::new(),
         })
     }
@@ -153,8 +159,20 @@ impl Report {
 
 pub fn files_at_risk(cluster: &Cluster, status: &Status) -> FilesAtRisk {
     let chains: Vec<_> = status.unavailable.iter().map(|chain| chain.chain).collect();
+    gather(cluster, status, Sought::All(&chains))
+}
+
+/// Which of the files with data on some chains a search is for.
+#[derive(Clone, Copy)]
+enum Sought<'a> {
+    All(&'a [ChainId]),
+    /// Those that the chains do not serve while they are unproven.
+    Unsettled(&'a [ChainId]),
+}
+
+fn gather(cluster: &Cluster, status: &Status, sought: Sought) -> FilesAtRisk {
     let (mut count, mut paths) = (0, Vec::new());
-    let outcome = search(cluster, status, &chains, SEARCH_TIMEOUT, |path| {
+    let outcome = search(cluster, status, sought, SEARCH_TIMEOUT, |path| {
         count += 1;
         paths.extend((paths.len() < MAX_PATHS).then_some(path));
         Ok(())
@@ -165,14 +183,15 @@ pub fn files_at_risk(cluster: &Cluster, status: &Status) -> FilesAtRisk {
     }
 }
 
-/// Searches the namespace of every volume for the files with data on these chains.
+/// Searches the namespace of every volume.
 fn search(
     cluster: &Cluster,
     status: &Status,
-    chains: &[ChainId],
+    sought: Sought,
     limit: Duration,
     mut found: impl FnMut(String) -> Result<()>,
 ) -> Result<()> {
+    let (Sought::All(chains) | Sought::Unsettled(chains)) = sought;
     if chains.is_empty() {
         return Ok(());
     }
@@ -182,8 +201,14 @@ fn search(
         let mut page = Some(None);
         while let Some(after) = page {
             ensure!(began.elapsed() < limit, "the search takes more than {} s", limit.as_secs());
-            let request = Request::FilesOnChains { chains: chains.into(), after };
-            let reply = leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??;
+            let (request, timeout) = match sought {
+                Sought::All(_) => (Request::FilesOnChains { chains: chains.into(), after }, TIMEOUT),
+                // After a power cut meta may be waiting too, and the operator needs the rest of the status.
+                Sought::Unsettled(_) => {
+                    (Request::UnsettledFiles { chains: chains.into(), after }, NAMING_TIMEOUT)
+                }
+            };
+            let reply = leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + timeout)??;
             let Reply::FilesOnChains { paths, next } = reply else { bail!("the meta answered {reply:?}") };
             paths.iter().try_for_each(|path| found(VolumeId(volume as u16).list_path(path)))?;
             page = next.map(Some);

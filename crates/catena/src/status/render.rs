@@ -25,6 +25,7 @@ pub fn report(report: &Report, options: &Options) -> String {
         list("Under way", status.activities.iter().map(activity).collect()),
         list("Drives that need attention", troubled_drives(status)),
         report.files_at_risk.as_ref().map(|files| losses(status, files)).unwrap_or_default(),
+        report.waiting_files.as_ref().map(waiting_files).unwrap_or_default(),
         crate::silent_hosts::render(&report.silent_hosts),
         hot_files(&report.hot_files[..report.hot_files.len().min(HOT_FILES)]),
         volumes(status),
@@ -199,6 +200,18 @@ fn files_at_risk(files: &FilesAtRisk) -> String {
             list(&title, paths.iter().map(|path| printable(path)).collect())
         }
         FilesAtRisk::Unknown { reason } => format!("The files at risk cannot be named now: {reason}"),
+    }
+}
+
+fn waiting_files(files: &FilesAtRisk) -> String {
+    match files {
+        FilesAtRisk::Known { count: 0, .. } => "No file waits for the missing drives.".into(),
+        FilesAtRisk::Known { count, paths } => {
+            let title =
+                format!("{} waiting for the missing drives or `catena trust`", plural(*count, "file"));
+            list(&title, paths.iter().map(|path| printable(path)).collect())
+        }
+        FilesAtRisk::Unknown { reason } => format!("The files that wait cannot be named now: {reason}"),
     }
 }
 

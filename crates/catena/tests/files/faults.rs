@@ -136,7 +136,10 @@ fn pages_are_dropped_when_the_lease_runs_out_with_no_word_from_meta() {
     assert_eq!(file.contents(), b"cached");
     let (sender, dropped) = std::sync::mpsc::channel();
     reader.on_stale_pages(move |inode| _ = sender.send(inode));
-    cluster.kill(Kind::Meta.node(0)).unwrap();
+    // The host would extend its lease through the storage servers.
+    for node in [Kind::Meta, Kind::Storage].into_iter().flat_map(|kind| cluster.plan().nodes(kind)) {
+        cluster.kill(node).unwrap();
+    }
     assert_eq!(dropped.recv_timeout(std::time::Duration::from_secs(60)), Ok(file.inode));
 }
 
@@ -433,7 +436,7 @@ fn a_dead_hosts_unsynced_chunks_are_freed_although_their_server_was_frozen_durin
     let inode = file.inode;
     file.write(0, &pattern(1, 4 * CHUNK));
     // A write that was still on its way could land after the sweep.
-    eventually("every chunk is stored", || chains.chunks_of(inode).len() == 4);
+    eventually("every chunk is stored", || chains.count_chunks_of(inode) == 4);
     drop(file);
 
     cluster.pause(server).unwrap();

@@ -4,7 +4,6 @@ mod ahead;
 mod cluster;
 mod placement;
 mod reads;
-#[cfg(debug_assertions)]
 mod settled;
 mod witnesses;
 mod writes;

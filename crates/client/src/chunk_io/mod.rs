@@ -9,7 +9,7 @@ mod stored;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_chunk_client::{ChunkClient, Deadline, Outcome};
+use catena_chunk_client::{Ahead, ChunkClient, Deadline, Outcome};
 use catena_types::{Epoch, Operation, Patch, Payload, Refusal};
 pub(crate) use stored::{FrozenChunks, StoredChunk};
 use tokio::sync::Semaphore;
@@ -108,6 +108,29 @@ impl ChunkIo {
         let mut request = catena_chunk_client::Piece::new(chunk.chain, chunk.id, piece.offset, into);
         let outcome = self.interruptibly(|deadline| self.chunks.read_coalesced(&mut request, deadline))?;
         complete(chunk, &mut request, outcome).map(drop)
+    }
+
+    /// Asks for a piece that [`Self::fetch_asked`] will receive in parts.
+    pub fn ask_ahead(&self, piece: Piece, chunk: StoredChunk) -> Ahead {
+        self.chunks.ask_ahead(chunk.chain, chunk.id, piece.offset..piece.offset + piece.length)
+    }
+
+    /// As [`Self::fetch`]. Only for a file that nobody is writing, since the parts can come from different replicas.
+    pub fn fetch_asked(
+        &self,
+        piece: Piece,
+        chunk: Option<StoredChunk>,
+        ahead: Option<&mut Ahead>,
+        into: &mut [u8],
+    ) -> Result<()> {
+        let Some(chunk) = chunk else {
+            into.fill(0);
+            return Ok(());
+        };
+        let request = catena_chunk_client::Piece::new(chunk.chain, chunk.id, piece.offset, into);
+        let mut requests = [catena_chunk_client::Piece { ahead, ..request }];
+        let outcomes = self.interruptibly(|deadline| self.chunks.read(&mut requests, deadline))?;
+        complete(chunk, &mut requests[0], outcomes[0]).map(drop)
     }
 
     /// Changes a chunk that must exist already.

@@ -45,6 +45,11 @@ impl Arbiter for ChunkIo {
         }
     }
 
+    fn is_settled(&self, query: DoubtQuery, is_wanted: &dyn Fn() -> bool) -> bool {
+        let (volume, request) = (VolumeId::of(query.chunk.inode), Request::CheckSettled(query));
+        matches!(self.ask_relay(volume, &request, false, is_wanted), Some(Ok(Reply::Done)))
+    }
+
     fn era(&self, volume: VolumeId) -> Era {
         self.sessions.era(volume)
     }

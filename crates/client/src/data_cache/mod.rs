@@ -17,6 +17,7 @@ mod pattern;
 mod plan;
 mod read;
 mod store;
+mod stream;
 #[cfg(test)]
 mod tests;
 
@@ -27,10 +28,12 @@ use catena_os::Mutex;
 use catena_types::{Buffer, Moment};
 use catena_wire::ThreadPool;
 
-use self::pattern::{FilePattern, HostPattern, Read};
+use self::pattern::{FilePattern, HostPattern, Prediction, Read};
 use self::plan::{Plan, Planner};
 use self::store::{LeaseId, Retention, Store};
+pub use self::stream::Stream;
 use crate::Handle;
+use crate::read::loans::Loans;
 
 const PREFETCH_THREADS: usize = 32;
 const GROWTH_THREADS: usize = 4;
@@ -72,6 +75,9 @@ pub(crate) struct DataCache {
 pub(crate) struct FileData {
     lease: Option<Leased>,
     pattern: FilePattern,
+    pub loans: Loans,
+    /// All that has ever been lent. More than the file's size shows that it is being read again.
+    lent_bytes: u64,
 }
 
 /// Owns the extents that were fetched under one lease, and removes them when it is dropped.
@@ -90,6 +96,7 @@ impl Drop for Leased {
 impl FileData {
     /// Frees the file's bytes. Call it when the file's mode ends.
     pub fn clear(&mut self) {
+        self.loans.revoke();
         self.lease = None;
     }
 
@@ -157,12 +164,7 @@ impl DataCache {
     ) -> (Plan, Retention) {
         self.with(|store, host| {
             let prediction = pattern.observe(read, host);
-            let retention = match wanted.read_kind {
-                ReadKind::Direct => Retention::Never,
-                _ if prediction.is_followed => Retention::Urgent,
-                _ if prediction.repeats_a_load => Retention::IfRoom,
-                _ => Retention::IfCheap,
-            };
+            let retention = retention_of(wanted.read_kind, &prediction);
             let is_large_copy = wanted.is_copied && read.range.end - read.range.start >= MIN_UNCOPIED_BYTES;
             let may_bypass = retention == Retention::Never || is_large_copy;
             (Planner { store, lease, read, prediction: &prediction }.plan(pattern, may_bypass), retention)
@@ -177,5 +179,14 @@ impl DataCache {
         let _garbage = std::mem::take(&mut store.garbage);
         drop(shared);
         outcome
+    }
+}
+
+fn retention_of(read_kind: ReadKind, prediction: &Prediction) -> Retention {
+    match read_kind {
+        ReadKind::Direct => Retention::Never,
+        _ if prediction.is_followed => Retention::Urgent,
+        _ if prediction.repeats_a_load => Retention::IfRoom,
+        _ => Retention::IfCheap,
     }
 }

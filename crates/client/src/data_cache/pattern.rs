@@ -40,12 +40,14 @@ pub(super) struct Read {
     pub handle: Option<Handle>,
     pub now: Moment,
     pub has_spare_cores: bool,
+    /// See [`ChunkClient::is_in_a_crowd`](catena_chunk_client::ChunkClient::is_in_a_crowd).
+    pub is_in_a_crowd: bool,
 }
 
 impl Read {
     pub fn new(wanted: &CachedRead, file_size: u64, now: Moment, has_spare_cores: bool) -> Self {
         let handle = (wanted.read_kind != ReadKind::PageCache).then_some(wanted.handle);
-        Self { range: wanted.range.clone(), file_size, handle, now, has_spare_cores }
+        Self { range: wanted.range.clone(), file_size, handle, now, has_spare_cores, is_in_a_crowd: false }
     }
 }
 
@@ -62,6 +64,8 @@ pub(super) struct Prediction {
     pub is_followed: bool,
     /// A long run has read these bytes lately, so several processes are probably loading the file.
     pub repeats_a_load: bool,
+    /// Many hosts seem to be loading the file in step, so only a long read-ahead would use all the servers.
+    pub loads_with_a_crowd: bool,
 }
 
 /// Reads that start at equal distances, and do not make a run.
@@ -113,6 +117,9 @@ struct Run {
     skipped: u64,
     /// Where read-ahead has got to.
     prefetched_to: u64,
+    /// How far a [stream](super::stream) has asked ahead, and whether one has ever lost what it had asked for.
+    streamed_to: u64,
+    has_lost_stream: bool,
     steps: Steps,
     began: Moment,
     last_read: Moment,
@@ -169,6 +176,8 @@ impl Run {
             length: 0,
             skipped: 0,
             prefetched_to: 0,
+            streamed_to: 0,
+            has_lost_stream: false,
             steps: Steps::default(),
             began: read.now,
             last_read: read.now,
@@ -183,7 +192,7 @@ impl Run {
         self.handle == read.handle
             && read.now - self.last_read < IDLE_TIMEOUT
             && start >= self.span.start.max(self.span.end.saturating_sub(slack))
-            && start < self.prefetched_to.max(self.span.end + slack)
+            && start < self.prefetched_to.max(self.streamed_to).max(self.span.end + slack)
     }
 
     fn extend(&mut self, read: &Read) {
@@ -242,9 +251,13 @@ impl FilePattern {
             // The run reached the end of the file, and would probably have gone on in a longer file.
             run.record((2 * run.length).max(32 * BLOCK), &mut self.record, host);
         }
+        let is_open_ended =
+            run.class.starts_the_file && run.span.end >= LOAD_BYTES / 8 && ahead >= run.length;
+        let loads_with_a_crowd =
+            read.is_in_a_crowd && ahead > 0 && (is_open_ended || run.length >= LOAD_BYTES / 2);
         let age = read.now - run.began;
         self.runs.push(run);
-        Prediction { ahead, stride, age, is_followed, repeats_a_load }
+        Prediction { ahead, stride, age, is_followed, repeats_a_load, loads_with_a_crowd }
     }
 
     /// Notes that the latest read's run is being read ahead up to `offset`. Returns whether that is further than
@@ -255,6 +268,30 @@ impl FilePattern {
             .filter(|run| run.prefetched_to < offset)
             .map(|run| run.prefetched_to = offset)
             .is_some()
+    }
+
+    /// Adds bytes that were read from a loan to the run that ends where they start.
+    pub fn extend_run(&mut self, handle: Handle, bytes: Range<u64>) {
+        if let Some(run) =
+            self.runs.iter_mut().rfind(|run| run.span.end == bytes.start && run.handle == Some(handle))
+        {
+            (run.span.end, run.length) = (bytes.end, run.length + (bytes.end - bytes.start));
+        }
+    }
+
+    /// Notes that the run which ends at `end` has been asked ahead up to `asked_to`.
+    pub fn record_streamed(&mut self, end: u64, asked_to: u64) {
+        if let Some(run) = self.runs.iter_mut().rfind(|run| run.span.end == end) {
+            run.streamed_to = asked_to;
+        }
+    }
+
+    /// Whether the latest read's run, whose stream has nothing for `offset`, has ever lost bytes that were asked ahead.
+    pub fn has_lost_stream(&mut self, offset: u64) -> bool {
+        self.runs.last_mut().is_some_and(|run| {
+            run.has_lost_stream |= run.streamed_to > offset;
+            run.has_lost_stream
+        })
     }
 
     /// Records the runs that have gone quiet, and those of a handle that is being `closed`.

@@ -8,7 +8,7 @@ use catena_types::{Buffer, Moment, has_spare_cores};
 use super::extent::Extent;
 use super::pattern::Read;
 use super::plan::Plan;
-use super::store::LeaseId;
+use super::store::{LeaseId, Retention};
 use super::{CachedRead, DataCache};
 use crate::Result;
 use crate::chunk_io::{ChunkIo, StoredChunk};
@@ -25,9 +25,23 @@ impl DataCache {
         wanted: &CachedRead,
     ) -> Result<Option<Vec<Bytes>>> {
         let State { data, lease_generation, attributes, .. } = &mut **state;
-        let (lease, range) = (data.lease_id(self, *lease_generation), &wanted.range);
+        let lease = data.lease_id(self, *lease_generation);
         let read = Read::new(wanted, attributes.size, Moment::now(), has_spare_cores());
-        let (Plan { sources, prefetches }, retention) = self.plan(&mut data.pattern, lease, wanted, &read);
+        let read = Read { is_in_a_crowd: io.chunks.is_in_a_crowd(read.now), ..read };
+        let (plan, retention) = self.plan(&mut data.pattern, lease, wanted, &read);
+        self.follow(io, state, lease, &read, plan, retention)
+    }
+
+    pub(super) fn follow(
+        self: &Arc<Self>,
+        io: &Arc<ChunkIo>,
+        state: &mut Guard<'_>,
+        lease: LeaseId,
+        read: &Read,
+        Plan { sources, prefetches }: Plan,
+        retention: Retention,
+    ) -> Result<Option<Vec<Bytes>>> {
+        let range = &read.range;
         if sources.is_empty() && prefetches.is_empty() {
             return Ok(None);
         }

@@ -45,14 +45,15 @@ const GROWTH_BACKLOG_BYTES: usize = 64 << 20;
 
 /// Names one file under one lease. It is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct LeaseId(u64);
+pub(super) struct LeaseId(pub u64);
 
 /// A lease, and the offset at which an extent starts.
 type Key = (LeaseId, u64);
 
 /// Whether to keep an extent once it has been read.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Retention {
+    #[default]
     Never,
     /// If there is room, and growing the cache will not delay a reader.
     IfCheap,
@@ -272,6 +273,18 @@ impl Store {
             self.enqueue(key, Stage::Probation, now + PROBATION);
         } else {
             self.remove(key);
+        }
+    }
+
+    /// Whether [`Retention::IfCheap`] would keep an extent now. Unless `may_evict`, only free room counts.
+    pub fn keeps_cheaply(&self, bytes: usize, may_evict: bool, now: Moment) -> bool {
+        if self.lacks_room(bytes) {
+            may_evict
+                && [Stage::Reused, Stage::Probation]
+                    .iter()
+                    .any(|&stage| self.queue(stage).first_due(now).is_some())
+        } else {
+            self.growth_backlog_bytes < GROWTH_BACKLOG_BYTES / 2
         }
     }
 

@@ -4,6 +4,7 @@ pub(crate) mod directory;
 pub(crate) mod filter;
 mod namespace;
 pub(crate) mod prefetch;
+mod searches;
 mod snapshots;
 pub(crate) mod view_cache;
 

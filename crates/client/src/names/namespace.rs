@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use catena_types::{InodeId, Moment};
+use catena_types::{Feature, InodeId, Moment};
 use catena_wire::meta::{
     self, Created, InodeInfo, Kind, NewInode, Operation, Release, RenameMode, Reply, Requester, VolumeId,
     Want,
@@ -141,7 +141,7 @@ impl Client {
     pub fn link(&self, inode: InodeId, parent: InodeId, name: &[u8]) -> Result<Attributes> {
         check_same_volume(inode, parent)?;
         let target = self.core.inode(inode)?;
-        self.core.prepare_to_publish(&target)?;
+        self.core.prepare_to_publish(&target, false)?;
         let releases = self
             .core
             .release_early(&target, true, false)
@@ -445,16 +445,19 @@ impl Core {
 
     /// Programs publish a finished file by giving it a new name. So this client's writes must be durable first, and
     /// none may have been dropped. Meta sees to the other clients' writes.
-    fn prepare_to_publish(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
+    fn prepare_to_publish(self: &Arc<Self>, inode: &Arc<Inode>, may_lack_appends: bool) -> Result<()> {
         let mut state = inode.state.lock();
         let errors = state.errors.counts();
         self.committing(inode, &mut state, Self::sync)?;
+        if may_lack_appends && state.errors.has_lost_only_appends() {
+            return state.errors.check_writes_since(&errors);
+        }
         state.errors.check_safe_since(&errors)
     }
 
     fn prepare_to_move(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Option<Release>> {
         let Entry::Inode((inode, _)) = self.lookup_in_volume(parent, name)? else { return Ok(None) };
-        self.prepare_to_publish(&inode)?;
+        self.prepare_to_publish(&inode, self.io.chunks.format_level().allows(Feature::RotatedLogs))?;
         let is_directory = inode.state.lock().is_directory();
         if is_directory {
             self.check_own_losses_below(&inode)?;

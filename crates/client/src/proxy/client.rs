@@ -10,12 +10,13 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use catena_types::InodeId;
+use catena_types::{InodeId, Moment};
 use catena_wire::close_at_fork;
 use catena_wire::meta::Serial;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use super::borrowed::{Borrowed, Terms};
 use super::copy::copy_non_temporal;
 use super::message::{Channel, FileId, Reply, Request};
 use super::window::{WINDOW_BYTES, Window};
@@ -39,7 +40,7 @@ pub struct ProxyClient {
     /// `None` once it is closed. A connection keeps open the files that were opened through it, so all are kept.
     idle: Mutex<Option<Vec<Connection>>>,
     /// Each with its [known loss](crate::Client::known_loss).
-    files: Mutex<HashMap<Handle, (FileId, Serial)>>,
+    files: Mutex<HashMap<Handle, (FileId, Serial, Borrowed)>>,
 }
 
 struct Connection {
@@ -66,6 +67,7 @@ impl ProxyClient {
     /// Closes every file. Later calls fail.
     pub fn close(&self) {
         self.idle.lock().take();
+        self.files.lock().values_mut().for_each(|file| file.2 = Borrowed::default());
     }
 
     /// As [`Reader::read`], but the bytes bypass the processor's cache. That costs less CPU if the caller reads more
@@ -78,10 +80,47 @@ impl ProxyClient {
         if into.len() > WINDOW_BYTES {
             return Err(Errno::INVAL.into());
         }
-        let request = Request::Read { file: self.file(handle)?, offset, length: into.len() as u32 };
+        let (file, length) = (self.file(handle)?, into.len() as u32);
+        let Err(ahead) = self.files.lock().get_mut(&handle).ok_or(Errno::BADF)?.2.read(offset, into) else {
+            return Ok(into.len());
+        };
+        if ahead > 0 {
+            match self.borrow(handle, &Request::Borrow { file, offset, length, ahead }, offset, into) {
+                // The proxy is of the previous release.
+                Err(error) if error.is_errno(Errno::OPNOTSUPP) => {}
+                Ok(None) => {}
+                Ok(Some(filled)) => return Ok(filled),
+                Err(error) => return Err(error),
+            }
+        }
+        let request = Request::Read { file, offset, length };
         self.call(&request, |reply, connection| {
             connection.copy_bytes(reply, into, copy).ok_or_else(unexpected_reply)
         })
+    }
+
+    /// `None` if this process cannot map the window, which a small read does not need.
+    fn borrow(
+        &self,
+        handle: Handle,
+        request: &Request,
+        offset: u64,
+        into: &mut [u8],
+    ) -> Result<Option<usize>> {
+        let asked_at = Moment::now();
+        let mut take = |reply, connection: &mut Connection| {
+            let Reply::Lent { length, microseconds, revocations: count } = reply else {
+                return connection.copy_bytes(reply, into, <[u8]>::copy_from_slice);
+            };
+            let (window, lasts) = (connection.window()?, Duration::from_micros(microseconds));
+            let terms = Terms { asked_at, lasts, revocations: window.revocations().clone(), count };
+            let bytes = window.bytes().get(..length as usize)?;
+            if let Some((.., borrowed)) = self.files.lock().get_mut(&handle) {
+                borrowed.keep(offset, bytes, terms);
+            }
+            io::Read::read(&mut &*bytes, into).ok()
+        };
+        self.call(request, |reply, connection| Ok(take(reply, connection)))
     }
 
     /// A new proxy answers `ETIMEDOUT` if it cannot reach the cluster. For a process that has connected before, that is
@@ -187,7 +226,7 @@ impl ProxyClient {
     }
 
     fn file(&self, handle: Handle) -> Result<FileId> {
-        self.files.lock().get(&handle).map(|&(file, _)| file).ok_or(Errno::BADF.into())
+        self.files.lock().get(&handle).map(|&(file, ..)| file).ok_or(Errno::BADF.into())
     }
 
     fn attributes(&self, request: &Request) -> Result<Attributes> {
@@ -199,17 +238,26 @@ impl ProxyClient {
 }
 
 impl Connection {
-    fn copy_bytes(&mut self, reply: Reply, into: &mut [u8], copy: Copier) -> Option<usize> {
+    /// Call for a reply that uses the window.
+    fn window(&mut self) -> Option<&mut Window> {
+        self.map_any_window();
+        if self.window.is_none() {
+            let _ = self.exchange(&Request::ForgetWindow);
+        }
+        self.window.as_mut()
+    }
+
+    fn map_any_window(&mut self) {
         if let Some(descriptor) = self.channel.take_descriptor() {
             self.window = Window::map(&descriptor).ok();
         }
+    }
+
+    fn copy_bytes(&mut self, reply: Reply, into: &mut [u8], copy: Copier) -> Option<usize> {
+        self.map_any_window();
         let bytes = match &reply {
             Reply::Bytes(bytes) => &bytes[..],
-            Reply::InWindow(_) if self.window.is_none() => {
-                let _ = self.exchange(&Request::ForgetWindow);
-                return None;
-            }
-            &Reply::InWindow(length) => self.window.as_mut()?.bytes().get(..length as usize)?,
+            &Reply::InWindow(length) => self.window()?.bytes().get(..length as usize)?,
             _ => return None,
         };
         copy(into.get_mut(..bytes.len())?, bytes);
@@ -261,12 +309,12 @@ impl Reader for ProxyClient {
             Reply::KnownLoss(loss) => Ok(loss),
             _ => Err(unexpected_reply()),
         })?;
-        self.files.lock().insert(Handle(file.token), (file, known_loss));
+        self.files.lock().insert(Handle(file.token), (file, known_loss, Borrowed::default()));
         Ok(Handle(file.token))
     }
 
     fn known_loss(&self, handle: Handle) -> Result<Serial> {
-        self.files.lock().get(&handle).map(|&(_, loss)| loss).ok_or(Errno::BADF.into())
+        self.files.lock().get(&handle).map(|&(_, loss, _)| loss).ok_or(Errno::BADF.into())
     }
 
     /// Fails with `EINVAL` above 16 MiB.
@@ -275,7 +323,7 @@ impl Reader for ProxyClient {
     }
 
     fn release(&self, handle: Handle) -> Result<()> {
-        let (file, _) = self.files.lock().remove(&handle).ok_or(Errno::BADF)?;
+        let (file, ..) = self.files.lock().remove(&handle).ok_or(Errno::BADF)?;
         self.call(&Request::Release(file), |_, _| Ok(()))
     }
 }

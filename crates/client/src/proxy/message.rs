@@ -60,6 +60,13 @@ pub enum Request {
     OpenWithKnownLoss(FileId),
     /// The process could not map the window, so the next large read must bring a new one.
     ForgetWindow,
+    /// As `Read`. If the file cannot be changing, it is answered with [`Reply::Lent`], and `ahead` more bytes.
+    Borrow {
+        file: FileId,
+        offset: u64,
+        length: u32,
+        ahead: u32,
+    },
 }
 
 /// The read proxy's answer to a request.
@@ -78,6 +85,12 @@ pub enum Reply {
     },
     /// As [`Client::known_loss`](crate::Client::known_loss).
     KnownLoss(meta::Serial),
+    /// As `InWindow`. The bytes stay current for this long after the request, while the window shows these `revocations`.
+    Lent {
+        length: u32,
+        microseconds: u64,
+        revocations: u64,
+    },
 }
 
 impl From<Error> for Reply {

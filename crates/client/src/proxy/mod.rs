@@ -5,11 +5,12 @@
 //! their calls to the proxy over a Unix socket, and the cluster sees one client that stays.
 //!
 //! - Only calls that change nothing are served. Any of them may therefore be repeated through a new proxy.
-//! - A [`ProxyClient`] caches nothing and holds no lease. Each answer is the proxy's, made during the call, so pausing
-//!   or killing a loader can neither make an answer stale nor delay another host.
+//! - A [`ProxyClient`] holds no lease, and keeps bytes only as a [loan](borrowed) that the proxy can revoke by itself. So
+//!   pausing or killing a loader can neither make an answer stale nor delay another host.
 //! - The proxy checks no permissions, so it serves only processes of its own user, and they trust no other user's
 //!   proxy.
 
+mod borrowed;
 mod client;
 mod copy;
 mod message;

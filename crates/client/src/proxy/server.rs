@@ -20,11 +20,14 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::message::{Channel, FileId, MAX_INLINE_BYTES, Reply, Request};
 use super::window::Window;
 use super::{Reader, check_same_user};
+use crate::piece::CHUNK;
 use crate::{Attributes, Client, Error, Handle, Interrupt, Result};
 
 /// How long a thread waits for a connection's next request.
 const LINGER: Duration = Duration::from_millis(2);
 const HANG_UP_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A proxy that has died revokes no loan, so its loans must end before anyone could end its leases.
+const MAX_LOAN: Duration = Duration::from_millis(20);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Serves the processes that connect to `listener`, until none has been connected for `idle_timeout`. If the proxy has
@@ -143,6 +146,20 @@ impl Connection {
                 let handle = self.open(client, file).map_err(Error::for_open_file)?;
                 self.read(client, handle, offset, length as usize)?
             }
+            Request::Borrow { file, offset, length, ahead } => {
+                let handle = self.open(client, file).map_err(Error::for_open_file)?;
+                // The next chunk's chain may be down. An error, too, may concern only the further bytes.
+                let to_next_chunk = offset.wrapping_add(length.into()).wrapping_neg() % CHUNK;
+                match self.lend(
+                    client,
+                    handle,
+                    offset,
+                    length as usize + to_next_chunk.min(ahead.into()) as usize,
+                ) {
+                    Some(reply) => reply,
+                    None => self.read(client, handle, offset, length as usize)?,
+                }
+            }
             Request::ForgetWindow => {
                 self.window = None;
                 Reply::Done
@@ -174,16 +191,27 @@ impl Connection {
             bytes.truncate(filled);
             return Ok(Reply::Bytes(bytes.into()));
         }
-        let window = match &mut self.window {
+        let into = self.window()?.bytes().get_mut(..length).ok_or(Errno::INVAL)?;
+        Ok(Reply::InWindow(client.read(handle, offset, into)? as u32))
+    }
+
+    fn lend(&mut self, client: &Client, handle: Handle, offset: u64, length: usize) -> Option<Reply> {
+        let window = self.window().ok()?;
+        let (revocations, borrower) = (window.revocations().count(), Arc::downgrade(window.revocations()));
+        let microseconds = client.begin_loan(handle, borrower)?.min(MAX_LOAN).as_micros() as u64;
+        let length = client.read(handle, offset, window.bytes().get_mut(..length)?).ok()? as u32;
+        Some(Reply::Lent { length, microseconds, revocations })
+    }
+
+    fn window(&mut self) -> Result<&mut Window> {
+        Ok(match &mut self.window {
             Some(window) => window,
             none => {
                 let (window, descriptor) = Window::create()?;
                 self.unsent = Some(descriptor);
                 none.insert(window)
             }
-        };
-        let into = window.bytes().get_mut(..length).ok_or(Errno::INVAL)?;
-        Ok(Reply::InWindow(client.read(handle, offset, into)? as u32))
+        })
     }
 }
 

@@ -12,6 +12,7 @@
 mod growing;
 pub(crate) mod invalidator;
 pub(crate) mod keeper;
+pub(crate) mod loans;
 pub(crate) mod pages;
 
 use std::ops::Range;
@@ -294,7 +295,7 @@ impl Core {
 }
 
 /// Returns the parts' total length.
-fn concatenate(parts: &[Bytes], into: &mut [u8]) -> usize {
+pub fn concatenate(parts: &[Bytes], into: &mut [u8]) -> usize {
     parts.iter().fold(0, |filled, part| {
         into[filled..][..part.len()].copy_from_slice(part);
         filled + part.len()

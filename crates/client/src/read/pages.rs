@@ -315,6 +315,7 @@ impl State {
 
     /// Begins a drop in the background, if there may be pages. `is_stale` says that their lease has ended or may have.
     pub fn drop_pages(&mut self, is_stale: bool) {
+        self.data.loans.revoke();
         if std::mem::take(&mut self.pages.may_exist) {
             self.pages.drops += 1;
             self.pages.users.clear();

@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use catena_os::{clock, thread};
+use catena_types::extension::{Extender, Referees};
+use catena_types::lease_times::{POLL_TIMEOUT, SESSION_LEASE_USED};
 use catena_types::{ClientId, Epoch, Era, FormatLevel, Moment};
 use catena_wire::manager::Manager;
 use catena_wire::meta::{
@@ -16,9 +18,6 @@ use catena_wire::{Endpoint, LeaderClient, task};
 use super::discovery::Discovery;
 use super::{Joined, Link, Session};
 
-/// Allows for a clock that runs slower than the leader's.
-const LEASE: Duration = meta::SESSION_LEASE.saturating_sub(Duration::from_millis(500));
-const POLL_TIMEOUT: Duration = meta::POLL_WAIT.saturating_add(Duration::from_millis(800));
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PAGE_BYTES: usize = 4 << 20;
 /// Standbys come and go, and must be known before they are needed.
@@ -45,6 +44,9 @@ pub(crate) trait LeaseHolder {
 
     /// The cluster's format level, as last heard.
     fn format_level(&self) -> FormatLevel;
+
+    /// The storage servers that would extend the leases, as last heard.
+    fn referees(&self) -> Referees;
 }
 
 pub(crate) type JoinResult = Result<(meta::Joined, Moment), meta::Error>;
@@ -129,6 +131,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             meta::Error::Rejoin { floor } => Step::Join(Some(floor)),
             meta::Error::SessionEnded => {
                 tracing::warn!(volume, "starting a new session: {refusal}");
+                *self.session.extender.lock() = None;
                 self.session.floor.store(u64::MAX, Ordering::Release);
                 self.holder.end_session(self.session.volume);
                 self.client = self.session.identity.lock().renew();
@@ -212,15 +215,16 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
     }
 
     fn poll(&mut self, joined: Serial) -> Result<Step, meta::Error> {
-        let sent = Moment::now();
+        let (referees, sent) = (self.holder.referees(), Moment::now());
         let poll = Poll { client: self.client, join_serial: joined, received: self.received };
-        let Reply::Notices { notices, max_holds, may_have_lost_files } =
+        let Reply::Notices { notices, max_holds, may_have_lost_files, token } =
             self.send(&Request::Poll(poll), POLL_TIMEOUT)?
         else {
             return Err(meta::Error::Invalid);
         };
         self.session.rollbacks.may_have_lost_files.store(may_have_lost_files, Ordering::Relaxed);
         self.renew(joined, sent);
+        *self.session.extender.lock() = token.map(|token| Extender::new(token, sent, referees));
         self.session.max_holds.store(max_holds, Ordering::Relaxed);
         for notice in notices {
             self.received = self.received.max(notice.serial());
@@ -250,7 +254,10 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
     fn renew(&self, serial: Serial, sent: Moment) {
         let Some(&address) = self.servers.addresses().first() else { return };
         let caller = self.callers.caller(address);
-        self.publish(Link::Joined(Joined { caller, client: self.client, serial }), Some(sent + LEASE));
+        self.publish(
+            Link::Joined(Joined { caller, client: self.client, serial }),
+            Some(sent + SESSION_LEASE_USED),
+        );
     }
 
     /// Tells callers the state of the link. Returns whether it has changed.
@@ -265,7 +272,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
                 _ => true,
             };
             if let Some(until) = valid_until {
-                self.session.valid_until.store(until.0.as_nanos() as u64, Ordering::Release);
+                self.session.valid_until.fetch_max(until.0.as_nanos() as u64, Ordering::Release);
             }
             if has_changed {
                 *link = new;

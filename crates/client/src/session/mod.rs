@@ -7,16 +7,20 @@
 
 pub(crate) mod connect;
 mod discovery;
+mod extension;
 mod identity;
 mod keep_alive;
 mod table;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use catena_os::{Mutex, thread};
+use catena_types::extension::Extender;
+use catena_types::lease_times::PAGE_DROP_MARGIN;
 use catena_types::{ClientId, Moment};
 use catena_wire::meta::{
     self, Call, LogPosition, Meta, Operation, Release, Reply, Request, Serial, VolumeId,
@@ -34,9 +38,20 @@ use crate::{Error, Result, interrupt, lost_locks};
 /// A call may wait behind a dead client's lease. The keep-alive thread notices a dead leader long before this.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
-const PAGE_DROP_MARGIN: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE_BYTES: usize = 128 << 10;
+
+catena_os::per_thread! {
+    static GIVES_UP_WITHOUT_LEADER: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `call`, in which requests that change nothing fail with `NotLeader` while no leader is known.
+pub(crate) fn without_awaiting_leader<T>(call: impl FnOnce() -> T) -> T {
+    let outer = GIVES_UP_WITHOUT_LEADER.with(|it| it.replace(true));
+    let outcome = call();
+    GIVES_UP_WITHOUT_LEADER.with(|it| it.set(outer));
+    outcome
+}
 
 pub(crate) struct Session {
     pub volume: VolumeId,
@@ -46,8 +61,11 @@ pub(crate) struct Session {
     /// The client has the whole chain table. A successor joins without it, so as to keep its locks.
     has_table: AtomicBool,
     /// When the lease ends, in nanoseconds of [`Moment`]. After a join it is raised only once every lost lease has been
-    /// dropped.
+    /// dropped. Every cache goes by it, whether meta or an [`extension`] has raised it.
     valid_until: AtomicU64,
+    /// From the last poll, unless its token has been revoked.
+    extender: Mutex<Option<Extender>>,
+    is_extending: AtomicBool,
     created: Moment,
     /// The last `valid_until` that [`Session::take_expiry`] has returned true for.
     expired_at: AtomicU64,
@@ -107,6 +125,8 @@ impl Session {
             link: watch::Sender::new(Link::Searching),
             has_table: AtomicBool::new(false),
             valid_until: AtomicU64::new(0),
+            extender: Mutex::default(),
+            is_extending: AtomicBool::new(false),
             created: Moment::now(),
             expired_at: AtomicU64::new(0),
             floor: AtomicU64::new(0),
@@ -219,6 +239,7 @@ impl Session {
 
     /// Invalidates every lease, and fails every call from now on.
     pub fn end(&self, error: Error) {
+        *self.extender.lock() = None;
         self.link.send_modify(|link| {
             self.valid_until.store(0, Ordering::Release);
             *link = Link::Ended(error);
@@ -498,6 +519,9 @@ async fn await_leader(links: &mut watch::Receiver<Link>, interruptible: bool) ->
         match &*links.borrow_and_update() {
             Link::Joined(joined) => return Ok(joined.clone()),
             Link::Ended(error) => return Err(error.clone()),
+            Link::Searching if interruptible && GIVES_UP_WITHOUT_LEADER.with(Cell::get) => {
+                return Err(meta::Error::NotLeader.into());
+            }
             Link::Searching if interruptible => interrupt::check()?,
             Link::Searching => {}
         }

@@ -62,6 +62,7 @@ impl Client {
             inode.changed.wait_for(&mut state, Duration::from_millis(1));
         }
         state.pages.truncates.threads.push(thread);
+        state.data.loans.revoke();
         drop(state);
         let outcome = serve();
         inode.state.lock().pages.truncates.threads.retain(|&other| other != thread);

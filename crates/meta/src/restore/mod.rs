@@ -12,6 +12,7 @@
 //! - No chunk of an earlier era is deleted until the operator has finished the restore.
 
 pub(crate) mod damage;
+mod leases;
 mod survey;
 
 use std::time::Duration;
@@ -23,7 +24,7 @@ use catena_types::heartbeat::Lineage;
 use catena_types::{Epoch, Era, Feature, FormatLevel};
 use catena_wire::manager::{ANNOUNCE_INTERVAL, Admin, Request, Response};
 use catena_wire::meta::{BackupPage, Kind, Name, Serial, Unsynced, VolumeId};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use self::damage::BackupTime;
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER, read_lineage_id, write_lineage_id};
@@ -36,9 +37,6 @@ use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 const META_EXIT_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long one manager must have led without hearing of a meta server. A restore waits as long for the leases.
 const META_SILENCE: Duration = LEASE_EXPIRES_AFTER;
-
-/// A storage server's lease, with a margin for clocks.
-pub(crate) const STORAGE_LEASE_ENDS_AFTER: Duration = Duration::from_millis(2500);
 
 /// A volume's state, rebuilt in memory from the pages of a backup.
 #[derive(Default)]
@@ -133,10 +131,11 @@ impl Image {
         let era = new_era(&lineage_guard, Lineage { lineage_id, revision: self.reader.revision() }).await?;
         await_meta_exit(&lineage_guard).await?;
         // Until then a mount may still be writing. The drives have recorded the era by then, too.
-        sleep_until(leases_end).await;
+        leases::await_hosts(&lineage_guard, chunks, era, leases_end).await?;
 
         // Whatever can refuse the restore comes before the fence, after which the volume's old store is of no use.
         survey::check_chains(volume, chunks)?;
+        leases::reach_every_chain(&lineage_guard).await?;
         let leader = role.take(era.first_term()).await.context("stop the volume's meta servers first")?;
         fence(&lineage_guard, era, lineage_id).await?;
 
@@ -246,7 +245,8 @@ fn record_unsynced_as_dropped(tree: &mut Tree, era: Era) {
     });
     let shared = tree.range_leases.keys().map(|key| key.0).chain(tree.early_appends.keys().map(|key| key.0));
     for inode in Vec::from_iter(owned.chain(shared)) {
-        tree.sync_states.entry(inode).or_default().dropped = Some(Serial(era.first_epoch().0));
+        let state = tree.sync_states.entry(inode).or_default();
+        (state.dropped, state.only_appends_below) = (Some(Serial(era.first_epoch().0)), Serial(0));
     }
 }
 
@@ -273,9 +273,7 @@ fn freeze(tree: &mut Tree, era: Era) {
 /// Returns once the storage servers refuse every change from before `era`.
 async fn fence(lineage_guard: &LineageGuard<'_>, era: Era, lineage_id: u64) -> Result<()> {
     lineage_guard.record(Lineage { lineage_id, revision: era.first_revision() }).await?;
-    // By then each storage server has learnt of the volume's era from a grant, or has no lease.
-    sleep(STORAGE_LEASE_ENDS_AFTER).await;
-    Ok(())
+    leases::await_replicas(lineage_guard).await
 }
 
 /// The lineage ID is written last: until then a meta server treats the store as empty.

@@ -67,7 +67,7 @@ pub async fn record_damage(
     }
     if changed.iter().any(|it| it.is_overwritten) {
         // Until then a replica may serve its chain's old version, at which hosts ask about no doubt.
-        tokio::time::sleep(super::STORAGE_LEASE_ENDS_AFTER).await;
+        super::leases::await_replicas(guard).await?;
     }
     Damage::record_all(changed, tree);
     let row = |is_partial| move |(_, chunk): (ChainId, ChunkId)| (chunk, is_partial);

@@ -149,8 +149,9 @@ pub struct SyncState {
     pub dropped: Option<Serial>,
     /// The latest value of `dropped` that a sync has reported. The descriptors that were open then must report it too.
     pub reported: Serial,
-    /// No longer used. Stored states have it in this place.
-    pub dropped_besides_appends: Serial,
+    /// If `dropped` is below this, only appends have been dropped since the last report. Needs `Feature::RotatedLogs`. Earlier
+    /// releases stored no value above `dropped` here.
+    pub only_appends_below: Serial,
 }
 
 /// An advisory lock, and the client that holds it.

@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use catena_types::{ChainId, InodeId};
+use catena_types::{ChainId, InodeId, Run};
 use catena_wire::meta::{Error, Kind, Reply, Response, SearchCursor};
 
 use super::Tree;
@@ -18,11 +18,21 @@ const LOOKUPS_PER_PAGE: usize = 1 << 20;
 
 impl Tree {
     pub fn files_on_chains(&self, chains: Vec<ChainId>, from: Option<SearchCursor>) -> Reply {
-        let (chains, lookups) = (BTreeSet::from_iter(chains), Cell::new(0));
+        let chains = BTreeSet::from_iter(chains);
+        self.files_with_runs(from, |_, run| run.is_on_any(&chains))
+    }
+
+    /// `is_sought` gets each run with the inode that created it.
+    pub fn files_with_runs(
+        &self,
+        from: Option<SearchCursor>,
+        is_sought: impl Fn(InodeId, &Run) -> bool,
+    ) -> Reply {
+        let lookups = Cell::new(0);
         let is_wanted = |file: &Contents| {
             file.layout.runs().iter().any(|run| {
                 lookups.update(|count| count + run.stripe.stored_length());
-                run.is_on_any(&chains)
+                is_sought(file.origins.inode(file.inode, run.generation), run)
             })
         };
         let mut paths = Vec::new();

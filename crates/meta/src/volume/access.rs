@@ -105,7 +105,11 @@ impl Volume {
             }
             Request::Join(join) if join.appends.is_empty() => self.check_not_overdue(join.client),
             Request::Poll(poll) => self.check_not_overdue(poll.client),
-            Request::Usage | Request::FilesOnChains { .. } | Request::Judge(_) if may_read => Ok(()),
+            Request::Usage | Request::FilesOnChains { .. } | Request::Judge(_) | Request::CheckSettled(_)
+                if may_read =>
+            {
+                Ok(())
+            }
             Request::Call(call) if matches!(call.operation, Operation::Release | Operation::Leave) => Ok(()),
             Request::Call(call) if may_read => check_only_reads(&call.operation),
             Request::Call(call) => return self.filter_traversal(scope, &mut call.operation),

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use catena_types::lease_times::STORAGE_LEASE_ENDS_AFTER;
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, InodeId, Moment};
 use catena_wire::meta::{DoubtQuery, Error, Unsynced, Verdict};
@@ -16,7 +17,6 @@ use catena_wire::meta::{DoubtQuery, Error, Unsynced, Verdict};
 use super::Volume;
 use super::inspections::Inspections;
 use super::leases::Right;
-use crate::restore::STORAGE_LEASE_ENDS_AFTER;
 use crate::tree::{Cause, Change, Doubt};
 
 /// The most inodes and chains that a review looks at in one tick, give or take one file's.

@@ -24,7 +24,8 @@
 //! | Clients | `sessions`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
-//! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
+//! | Names and attributes | `namespace`, `attributes` | only the tree |
+//! | Advisory locks | `locks`, `lock_turns` | `LockTurns` |
 //! | Writing files | `writing`, `range_leases`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
@@ -40,6 +41,7 @@ mod contention;
 mod direct_appends;
 mod doubts;
 mod executions;
+mod extensions;
 mod followers;
 mod gaps;
 mod garbage;
@@ -49,6 +51,7 @@ mod inspections;
 mod jobs;
 mod journal;
 mod leases;
+mod lock_turns;
 mod locked_mappings;
 mod locks;
 mod long_writes;
@@ -70,6 +73,7 @@ mod takeovers;
 #[cfg(test)]
 #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 mod tests;
+mod unproven;
 mod waiters;
 mod write_history;
 mod writing;
@@ -216,9 +220,11 @@ pub struct Volume {
     first_own_inode: InodeId,
 
     sessions: Sessions,
+    tokens: extensions::Tokens,
     waiters: Waiters,
     leases: Leases,
     contention: Contention,
+    lock_turns: lock_turns::LockTurns,
     followers: BTreeMap<InodeId, followers::Followers>,
     growths: BTreeMap<InodeId, followers::Growth>,
     executions: BTreeMap<InodeId, executions::Execution>,
@@ -226,6 +232,8 @@ pub struct Volume {
     shared: BTreeMap<InodeId, Moment>,
     /// For those that are in use beside an expired writer: when that writer loses its lease.
     unshare_at: BTreeMap<InodeId, Moment>,
+    /// The shared write epochs that this leader has begun, and in which no writer has been allowed anything but appends.
+    appending_epochs: BTreeMap<InodeId, Epoch>,
     range_recalls: RangeRecalls,
     slice_times: BTreeMap<InodeId, slice_times::SliceTimes>,
     backlogs: Backlogs,
@@ -245,6 +253,7 @@ pub struct Volume {
     deletion: Option<Deletion>,
     scheduler: Scheduler,
     doubt_state: doubts::DoubtState,
+    unproven: unproven::UnprovenChains,
     abandoned: lost_files::Abandoned,
     /// The large layout that was granted last, as it was sent, unless any layout has changed since.
     last_layout_sent: RefCell<Option<(InodeId, Layout)>>,
@@ -268,14 +277,17 @@ impl Volume {
             ticked: now.moment,
             serial: term << TERM_SHIFT,
             sessions: Sessions::new(now.moment),
+            tokens: Default::default(),
             waiters: Waiters::default(),
             leases: Leases::default(),
             contention: Contention::default(),
+            lock_turns: Default::default(),
             followers: BTreeMap::new(),
             growths: BTreeMap::new(),
             executions: BTreeMap::new(),
             shared: BTreeMap::new(),
             unshare_at: BTreeMap::new(),
+            appending_epochs: BTreeMap::new(),
             range_recalls: RangeRecalls::default(),
             slice_times: BTreeMap::new(),
             backlogs: Backlogs::default(),
@@ -291,6 +303,7 @@ impl Volume {
             deletion: None,
             scheduler: Scheduler::default(),
             doubt_state: Default::default(),
+            unproven: Default::default(),
             abandoned: Default::default(),
             last_layout_sent: RefCell::default(),
             on_progress: OnProgress(Box::new(|| ())),
@@ -346,6 +359,11 @@ impl Volume {
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
             Request::Judge(query) => self.reply_when_durable(ticket, self.judge(query).map(Reply::Verdict)),
+            Request::CheckSettled(query) => self
+                .reply_when_durable(ticket, self.is_settled(query).then_some(Reply::Done).ok_or(Error::Busy)),
+            Request::UnsettledFiles { chains, after } => {
+                self.reply_when_durable(ticket, Ok(self.unsettled_files(&chains, after)))
+            }
             Request::Accept { inodes, noticed, closes_doubts } => {
                 self.accept(inodes, noticed, closes_doubts);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
@@ -399,6 +417,7 @@ impl Volume {
         self.tick_sessions();
         self.apply_session_limits();
         self.contention.forget_old(now.moment);
+        self.lock_turns.forget_old(now.moment);
         self.tick_backlogs();
         self.tick_followers();
         self.unshare_uncontended();
@@ -512,6 +531,9 @@ impl Volume {
         let creators = self.record_history_before(&change);
         if matches!(change, Change::Layout { .. }) {
             self.last_layout_sent.take();
+        }
+        if let Change::WriteEpoch { inode, write_epoch: None } = change {
+            self.appending_epochs.remove(&inode);
         }
         let resized = match change {
             Change::Inode { inode, .. } | Change::Layout { inode, .. } => Some(inode),

@@ -5,7 +5,7 @@
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{
     Copied, Created, Entry, Error, Found, InodeInfo, Kind, LeaseMode, Listing, MAX_NAME_BYTES,
-    MAX_TARGET_BYTES, Name, NewInode, Ownership, RenameMode, Reply, Requester, VolumeId, Want,
+    MAX_TARGET_BYTES, Name, NewInode, Ownership, RenameMode, Reply, Requester, Unsynced, VolumeId, Want,
 };
 
 use super::calls::reply;
@@ -280,7 +280,7 @@ impl Volume {
             _ => self.check_may_add_records()?,
         }
         self.recall_for(&[parent], &[inode])?;
-        self.sync_to_publish(waiter, inode)?;
+        self.sync_to_publish(waiter, inode, Unsynced::Nothing)?;
         self.set_entry((parent, name), Some((inode, kind)));
         let wall = self.now.wall;
         self.update(inode, |record| (record.links, record.changed) = (links + 1, wall));
@@ -402,9 +402,9 @@ impl Volume {
         }
         let inodes: Vec<_> = [Some(moved), other].into_iter().flatten().map(|(inode, _)| inode).collect();
         self.recall_for(&[from.0, to.0], &inodes)?;
-        self.sync_to_publish(waiter, moved.0)?;
+        self.sync_to_publish(waiter, moved.0, Unsynced::Appends)?;
         if let Some((other, _)) = other.filter(|_| how == RenameMode::Exchange) {
-            self.sync_to_publish(waiter, other)?;
+            self.sync_to_publish(waiter, other, Unsynced::Appends)?;
         }
         self.report_losses_below(
             waiter,

@@ -2,7 +2,7 @@
 //!
 //! A session that is silent past its lease *expires*. Its read leases become void, and other clients may take
 //! its write leases and locks. It keeps those that nobody wants. The expiry is durable, so later leaders do
-//! not wait for the session either.
+//! not wait for the session either. It comes only once the client can have no [extension](super::extensions) left.
 //!
 //! A long silence is stored too, and a new leader continues the count. So a lease is renewed only once its stored
 //! silence has been removed durably.
@@ -16,11 +16,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
+use catena_types::extension::Token;
+use catena_types::lease_times::{ISOLATED_AFTER, MIN_STORED_SILENCE};
+pub use catena_types::lease_times::{LEASE_EXPIRES_AFTER, RECONNECTION_TIME, SESSION_ENDS_AFTER};
 use catena_types::{ClientId, Feature, FormatLevel, InodeId, Moment};
 use catena_wire::CredentialsId;
 use catena_wire::meta::{
     Claim, Error, Join, Joined, LeaseMode, MAX_PAGE_ITEMS, MAX_PREDECESSORS, Notice, POLL_WAIT, Poll, Reply,
-    SESSION_LEASE, Serial,
+    Serial,
 };
 
 use super::access::GUEST_TIMEOUT;
@@ -33,25 +36,15 @@ use super::takeovers::ReplacedClients;
 use super::{Attempt, Output, Ticket, Volume};
 use crate::tree::{Change, SessionState, Taint};
 
-/// Allows for a client whose clock runs a twentieth slower than ours.
-pub const LEASE_EXPIRES_AFTER: Duration = Duration::from_millis(SESSION_LEASE.as_millis() as u64 * 21 / 20);
-pub const SESSION_ENDS_AFTER: Duration = Duration::from_secs(3600);
 /// A longer gap between ticks means that this process was stalled. The gap does not count as the clients'
 /// silence, but what came before it still does.
 const MAX_COUNTED_GAP: Duration = Duration::from_secs(1);
-/// The leader counts as isolated when no client is heard for this long: several times a healthy client's poll
-/// interval.
-const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 /// After this long with no client heard, the clients are presumed dead, so that their unlinked files are
 /// collected.
 const MAX_ISOLATION: Duration = Duration::from_secs(300);
-/// How long a client may need to notice that a partition has healed.
-pub const RECONNECTION_TIME: Duration = Duration::from_secs(3);
 /// The longest that a session [keeps its locks](Volume::keeps_locks) after it has expired. It is enough for another writer
 /// to be silent for almost a lease, and then to give the session time to return.
 pub const MAX_LOCK_DELAY: Duration = LEASE_EXPIRES_AFTER.saturating_add(RECONNECTION_TIME.saturating_mul(2));
-/// Several times a healthy client's poll interval.
-const MIN_STORED_SILENCE: Duration = Duration::from_secs(2);
 /// The most holds in a volume. A new leader must hear of every hold before it allows most changes, so this
 /// bounds the time that a failover takes.
 pub const MAX_HOLDS: usize = 300_000;
@@ -131,7 +124,7 @@ impl Session {
     fn take_poll(
         &mut self,
         durable_at_tick: Gate,
-        (max_holds, may_have_lost_files): (u32, bool),
+        Terms { max_holds, may_have_lost_files, token }: Terms,
         now: Moment,
     ) -> Option<(Ticket, Gate, Reply)> {
         let due = self.notices.iter().take_while(|(gate, _)| *gate <= durable_at_tick).take(MAX_PAGE_ITEMS);
@@ -144,9 +137,18 @@ impl Session {
                 notices: due.map(|(_, notice)| *notice).collect(),
                 max_holds,
                 may_have_lost_files,
+                token,
             },
         ))
     }
+}
+
+/// What the answer to each poll says besides its notices.
+#[derive(Clone, Copy)]
+struct Terms {
+    max_holds: u32,
+    may_have_lost_files: bool,
+    token: Option<Token>,
 }
 
 /// What the leader knows of its sessions besides their durable state, which is in the tree.
@@ -207,11 +209,6 @@ impl Sessions {
         self.table.iter()
     }
 
-    /// What the answer to each poll says besides its notices.
-    fn terms(&self) -> (u32, bool) {
-        (self.max_holds, self.tells_of_lost_files)
-    }
-
     pub fn count(&self) -> usize {
         self.table.len()
     }
@@ -234,6 +231,11 @@ impl Sessions {
 impl Volume {
     pub(super) fn session(&mut self, client: ClientId) -> &mut Session {
         self.sessions.get_mut(&client).expect("holds and calls end with their session")
+    }
+
+    fn terms(&self) -> Terms {
+        let Sessions { max_holds, tells_of_lost_files, .. } = self.sessions;
+        Terms { max_holds, may_have_lost_files: tells_of_lost_files, token: self.token() }
     }
 
     pub(super) fn inherit_sessions(&mut self) {
@@ -420,6 +422,7 @@ impl Volume {
     }
 
     fn record_heard(&mut self, client: ClientId) {
+        self.end_silence(client);
         if self.tree.stored_silence(client) > 0 {
             self.change(Change::Silence { client, seconds: 0 });
             self.session(client).renewable_at = self.journal.gate();
@@ -491,7 +494,7 @@ impl Volume {
             self.successors_with_overdue_claims().into_iter().for_each(|client| self.expire(client));
         }
         self.sessions.tells_of_lost_files = self.may_have_lost_files();
-        let (gap, terms) = (now - self.ticked, self.sessions.terms());
+        let (gap, terms) = (now - self.ticked, self.terms());
         let (mut polls, mut silent) = (Vec::new(), Vec::new());
         for (&client, session) in &mut self.sessions.table {
             if gap > MAX_COUNTED_GAP {
@@ -510,13 +513,18 @@ impl Volume {
         polls
             .into_iter()
             .for_each(|(ticket, gate, reply)| self.journal.send(gate, Output::Reply(ticket, Ok(reply))));
+        // The hosts of a leader that is cut off must keep their extensions.
+        self.note_silences(if is_isolated { &[] } else { &silent });
         let is_anyone_awaited = self.sessions.have_all_expired || now < self.sessions.no_calls_before;
         for (client, silence) in silent {
             if silence >= SESSION_ENDS_AFTER && !is_anyone_awaited {
                 self.end_session(client);
             } else if self.tree.is_expired(client) || is_isolated {
                 continue;
-            } else if silence >= LEASE_EXPIRES_AFTER && now >= self.sessions.no_expiry_before {
+            } else if silence >= LEASE_EXPIRES_AFTER
+                && now >= self.sessions.no_expiry_before
+                && !self.may_have_extended(client)
+            {
                 self.expire(client);
             } else {
                 self.store_silence(client, silence);
@@ -692,7 +700,7 @@ impl Volume {
     }
 
     fn flush_poll(&mut self, client: ClientId) {
-        let (durable_at_tick, terms, now) = (self.durable_at_tick, self.sessions.terms(), self.now.moment);
+        let (durable_at_tick, terms, now) = (self.durable_at_tick, self.terms(), self.now.moment);
         if let Some((ticket, gate, reply)) = self.session(client).take_poll(durable_at_tick, terms, now) {
             self.journal.send(gate, Output::Reply(ticket, Ok(reply)));
         }

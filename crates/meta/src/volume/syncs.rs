@@ -4,6 +4,9 @@
 //! each of these. If their writer is lost or abandons them instead, the file has *dropped writes* until a sync has
 //! reported that, or the file is emptied. Every other descriptor that is open at that report makes one report too.
 //!
+//! The exception is a log: a file that has lost nothing but appends can be renamed, so that it can be rotated. Its loss stays
+//! for the next sync to report.
+//!
 //! An *appender* is a client with a descriptor that appends to the file. While there is one, no write that has returned
 //! is only on another client, so the death of one of a log's writers leaves nothing to report to the others. The same holds
 //! while any client has the file open for writing, except for the writes under range leases, which checkpoints need.
@@ -14,6 +17,7 @@
 //! With [`Feature::StoredSyncStates`] all this is in the tree. Without, it is only in the leader's memory: a new leader
 //! knows of no dropped writes, and counts every owner as having unsynced writes.
 
+use catena_types::sabotage::Bug;
 use catena_types::{ClientId, Epoch, Feature, InodeId};
 use catena_wire::meta::{Claim, Error, LeaseMode, Serial, Unsynced};
 
@@ -27,6 +31,15 @@ impl SyncState {
     /// The loss that a descriptor's sync must report, if the descriptor knows of those up to `known_loss`.
     pub(super) fn loss_to_report(&self, known_loss: Serial) -> Option<Serial> {
         self.dropped.or((self.reported > known_loss).then_some(self.reported))
+    }
+
+    /// The most serious kind of write whose loss no sync has reported.
+    fn lost(&self) -> Unsynced {
+        match self.dropped {
+            None => Unsynced::Nothing,
+            Some(dropped) if dropped < self.only_appends_below => Unsynced::Appends,
+            Some(_) => Unsynced::Writes,
+        }
     }
 }
 
@@ -50,12 +63,12 @@ impl Volume {
     }
 
     /// For a rename or a link, by which programs publish a finished file. Call it after the call's other recalls, whose
-    /// leases are then withheld for as long as this waits.
-    pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
-        match self.sync(waiter, inode)?.dropped {
-            Some(_) => Err(Error::DroppedWrites.into()),
-            None => self.check_intact(waiter, inode),
+    /// leases are then withheld for as long as this waits. It fails if the file has lost more than it `may_lack`.
+    pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId, may_lack: Unsynced) -> Attempt {
+        if self.sync(waiter, inode)?.lost() > may_lack {
+            return Err(Error::DroppedWrites.into());
         }
+        self.check_intact(waiter, inode)
     }
 
     /// A client becomes an appender only once no write depends on another client.
@@ -199,8 +212,10 @@ impl Volume {
         if self.tree.write_epochs[&inode].owned {
             let is_new = self.leases.get(inode, writer).is_some_and(|hold| hold.is_new_owner);
             if is_new { Unsynced::Nothing } else { self.sync_state(inode).unsynced }
-        } else if self.has_range_lease(inode, writer) || self.may_have_unreclaimed_appends(inode, writer) {
+        } else if self.has_range_lease(inode, writer) {
             Unsynced::Writes
+        } else if self.may_have_unreclaimed_appends(inode, writer) {
+            Unsynced::Appends
         } else {
             Unsynced::Nothing
         }
@@ -213,7 +228,17 @@ impl Volume {
     pub(super) fn record_dropped(&mut self, inode: InodeId, lost: Unsynced) {
         if lost > Unsynced::Nothing && self.tree.file(inode).is_ok() {
             let serial = self.next_serial();
-            self.edit_sync_state(inode, |state| state.dropped = Some(serial));
+            let earlier = if Bug::EarlierLossForgotten.is_on() {
+                Unsynced::Nothing
+            } else {
+                self.sync_state(inode).lost()
+            };
+            let is_log =
+                lost.max(earlier) == Unsynced::Appends && self.tree.format_level.allows(Feature::RotatedLogs);
+            let below = Serial(if is_log { serial.0 + 1 } else { 0 });
+            self.edit_sync_state(inode, |state| {
+                (state.dropped, state.only_appends_below) = (Some(serial), below)
+            });
             // An overwrite may have reached its chain, although no commit has brought its time.
             self.grow(inode, 0);
         }
@@ -221,7 +246,9 @@ impl Volume {
 
     /// For stores that a client has dropped. They never reached a chain, so the file's times stay as they are.
     pub(super) fn record_dropped_stores(&mut self, inode: InodeId) {
-        if self.tree.file(inode).is_ok() && self.sync_state(inode).dropped.is_none() {
+        let covers_stores =
+            if Bug::LostStoresTakenForAppends.is_on() { Unsynced::Appends } else { Unsynced::Writes };
+        if self.tree.file(inode).is_ok() && self.sync_state(inode).lost() < covers_stores {
             let serial = self.next_serial();
             self.edit_sync_state(inode, |state| state.dropped = Some(serial));
             self.tell_holders_of_loss(inode);

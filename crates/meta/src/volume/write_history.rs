@@ -66,17 +66,19 @@ impl Volume {
     /// Call it before a job or a writer may touch the file's chunks. A file that only awaits a trim is not written until then.
     pub(super) fn record_end_of_rest(&mut self, inode: InodeId) {
         if self.tree.writes_recorded_from.is_some() && self.tree.only_awaits_a_trim(inode) {
-            self.save_milestone(inode);
+            self.remember_last_write(inode);
         }
     }
 
-    fn save_milestone(&mut self, inode: InodeId) {
+    /// Saves what doubts and unproven chains need to know of the writes so far, before a new one hides it.
+    fn remember_last_write(&mut self, inode: InodeId) {
+        self.keep_settled(inode);
         let milestone = self.tree.milestone_before_write(inode, self.latest_epoch());
         milestone.into_iter().for_each(|change| self.change(change));
     }
 
     fn record_beginning(&mut self, inode: InodeId) {
-        self.save_milestone(inode);
+        self.remember_last_write(inode);
         let file = &self.tree.inodes[&inode];
         if file.record.size == 0 {
             let pattern = if file.layout.is_empty() { WritePattern::AppendOnly } else { WritePattern::Dense };

@@ -7,6 +7,7 @@
 mod admission;
 mod allocate;
 mod attributes;
+mod bypass;
 mod copy;
 mod cut_reads;
 mod deleted;
@@ -34,11 +35,12 @@ mod read;
 #[allow(dead_code, reason = "the handover has no caller yet")]
 mod recovery;
 mod retried_opens;
-#[allow(dead_code, reason = "nothing settles yet")]
+mod searches;
 mod settle;
 mod sizes;
 mod snapshots;
 mod truncate;
+mod twins;
 mod write;
 mod write_backs;
 mod writes_in_flight;
@@ -62,6 +64,7 @@ use self::recovery::Leftovers;
 use self::sizes::Sizes;
 use self::snapshots::Permits;
 use self::writes_in_flight::WritesInFlight;
+use crate::bypass::windows::Windows;
 use crate::calls::Call;
 use crate::fuse::abi::{
     BatchForgetIn, CopyFileRangeIn, FlushIn, ForgetOne, GETATTR_FH, InHeader, Rename2In, TransferIn,
@@ -82,6 +85,7 @@ use crate::kernel::own_renames::OwnRenames;
 use crate::kernel::read_buffers::DirectRead;
 use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
+use crate::kernel::twins::Twins;
 use crate::kernel::windows::ReadAheadWindows;
 use crate::kernel::write_backs::WriteBacks;
 use crate::memory::{Memory, ReadData};
@@ -105,6 +109,8 @@ pub struct Adapter {
     baselines: Arc<Baselines>,
     discards: Arc<Discards>,
     windows: ReadAheadWindows,
+    read_windows: Arc<Windows>,
+    twins: Twins,
     approvals: Approvals,
     retries: Retries,
     linked_names: LinkedNames,
@@ -118,6 +124,7 @@ pub struct Adapter {
     directory_waits: Inspections,
     mover: Arc<Mover>,
     last_directories: LastDirectories,
+    searches: searches::Searches,
     lease_waits: LeaseWaits,
     pub write_backs: WriteBacks,
     pub writes_in_flight: WritesInFlight,
@@ -171,6 +178,7 @@ impl Adapter {
             Baselines::restore(mapping_copy_bytes, &records, move |node| evicting.drop_all_pages(node))?;
         let adapter = Self {
             split: SplitCalls::restore(&device, &records)?,
+            twins: Twins::restore(&records, |handle| client.has_handle(handle))?,
             leftovers: Arc::new(Leftovers::new(client.clone(), files.clone(), device.clone())),
             sizes: Sizes::start(client.clone(), files.clone(), device.clone())?,
             mover: Arc::new(Mover::new(client.clone(), files.nodes())),
@@ -186,6 +194,7 @@ impl Adapter {
             discards: Arc::new(Discards::restore(&records)?),
             windows: ReadAheadWindows::restore(read_ahead, &records)?,
             approvals: Approvals::restore(&records)?,
+            read_windows: Arc::default(),
             retries: Retries::default(),
             linked_names: LinkedNames::default(),
             own_renames: OwnRenames::default(),
@@ -196,6 +205,7 @@ impl Adapter {
             inspections: Inspections::default(),
             directory_waits: Inspections::default(),
             last_directories: LastDirectories::default(),
+            searches: Default::default(),
             lease_waits: LeaseWaits::default(),
             write_backs: WriteBacks::default(),
             writes_in_flight: WritesInFlight::default(),
@@ -281,7 +291,15 @@ impl Adapter {
             _ => {}
         }
         Ok(Some(match header.opcode {
-            opcode::READ => self.answer_read(node, header, arguments.take()?, call, memory)?,
+            opcode::READ => {
+                let read = arguments.take()?;
+                if let Some(window) = self.window_named_by(header, &read) {
+                    return self
+                        .answer_mail(header, &read, &window, &call.interrupt, reply_early)
+                        .map(|()| None);
+                }
+                self.answer_read(node, header, read, call, memory)?
+            }
             opcode::WRITE => {
                 let transfer: TransferIn = arguments.take()?;
                 let reply = || reply_early(WriteOut { size: transfer.size, _pad: 0 }.as_bytes());
@@ -307,6 +325,7 @@ impl Adapter {
                 return Ok(None);
             }
             opcode::SETATTR => {
+                self.own_renames.take_deferred_error(header.pid, node)?;
                 let (answer, _zeroing) = self.setattr(node, header, arguments.take()?)?;
                 reply_early(&answer);
                 return Ok(None);
@@ -390,10 +409,14 @@ impl Adapter {
     fn getattr(&self, node: u64, header: InHeader, flags: u32) -> Result<Vec<u8>> {
         let (client, inode) = (&self.client, InodeId(header.node));
         let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
+        self.own_renames.take_deferred_error(header.pid, node)?;
         self.check_parent(node, header)?;
         self.hold_back_rename(header)?;
-        let found =
-            if flags & GETATTR_FH == 0 { self.sizes.stat(node) } else { self.sizes.seek(node, header) };
+        let found = if flags & GETATTR_FH == 0 {
+            self.sizes.stat(node, || self.only_searches(header))
+        } else {
+            self.sizes.seek(node, header)
+        };
         let found = match found {
             Err(Errno::STALE) if !was_just_found => return self.getattr_of_deleted(node, header),
             found => found?,
@@ -433,7 +456,9 @@ impl Adapter {
             // Every change to a directory was durable when it returned.
             opcode::FSYNCDIR => Ok(Vec::new()),
 
-            opcode::STATFS => self.statfs(inode),
+            opcode::STATFS => {
+                self.own_renames.take_deferred_error(header.pid, node).and_then(|()| self.statfs(inode))
+            }
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(header, arguments.take()?),
             opcode::SETXATTR | opcode::REMOVEXATTR => {
@@ -453,9 +478,15 @@ impl Adapter {
             // Errors from RELEASE reach nobody, so `close` commits here.
             opcode::FLUSH => {
                 let FlushIn { handle, lock_owner, .. } = arguments.take()?;
+                // Before Linux 5.16 even a twin is flushed, which would drop its process's locks on the file.
+                if self.twins.contains(Handle(handle)) {
+                    return Ok(Vec::new());
+                }
                 client.flush_for_kernel(Handle(handle), lock_owner).errno().map(encode)
             }
-            opcode::RELEASE | opcode::RELEASEDIR => self.release(node, Handle(arguments.take()?)).map(encode),
+            opcode::RELEASE | opcode::RELEASEDIR => {
+                self.answer_release(node, Handle(arguments.take()?)).map(encode)
+            }
 
             opcode::GETLK => {
                 self.test_lock(self.with_true_range(node, header, arguments.take()?)?).map(encode)
@@ -466,7 +497,7 @@ impl Adapter {
             opcode::SETLKW => self
                 .await_lock(node, header.pid, self.with_true_range(node, header, arguments.take()?)?)
                 .map(encode),
-            opcode::IOCTL => self.ioctl(header, arguments),
+            opcode::IOCTL => self.answer_ioctl(header, arguments),
             // The kernel falls back on something else, and does not ask again.
             _ => Err(Errno::NOSYS),
         }

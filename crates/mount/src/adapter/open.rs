@@ -35,7 +35,7 @@ impl Adapter {
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);
         self.note_opened(node, header, handle, request.flags);
-        Ok(open)
+        Ok(self.as_twin_if_asked(header, request.flags, open))
     }
 
     /// Has the supervisor inflate the size if this process cannot.

@@ -1,9 +1,13 @@
 //! Serves `READ`. Those that fill the kernel's pages go on to [`page_reads`](super::page_reads).
 
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
 use catena_client::{Handle, InodeId};
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, Answer, ToErrno};
+use crate::bypass::tally;
 use crate::calls::Call;
 use crate::fuse::abi::{self, InHeader, TransferIn};
 use crate::fuse::caller_memory::CallerMemory;
@@ -32,22 +36,36 @@ impl Adapter {
         if !listed.may_reply(|| self.inspections.run(header, find.clone()), has_page) {
             return Err(Errno::INTR);
         }
+        tally::FUSE_BYTES.fetch_add(filled.length() as u64, Relaxed);
         Ok(Answer::Read { filled, _listed: Some(listed) })
     }
 
     /// Call with the bytes of each direct read, before any of them is sent.
     pub(super) fn show_read(&self, inode: InodeId, offset: u64, mut filled: ReadData) -> Result<ReadData> {
-        if let length @ 1.. = filled.length() as u64 {
-            // A raise can wait for a truncate, and that for a page read which needs this read's share of the memory.
-            let mut uncharge = || filled = ReadData::uncharged(std::mem::take(&mut filled.parts));
-            self.files.page_reads.await_passed_changes(inode, &(offset..offset + length), &mut uncharge)?;
-            self.sizes.show_read(inode, offset + length, &mut uncharge)?;
-            if self.client.may_be_ahead_of_followers(inode, offset + length) {
-                uncharge();
-                self.client.await_followers(inode, offset + length).errno()?;
-            }
-        }
+        let bytes = offset..offset + filled.length() as u64;
+        // A raise can wait for a truncate, and that for a page read which needs this read's share of the memory.
+        let mut uncharge = || filled = ReadData::uncharged(std::mem::take(&mut filled.parts));
+        self.show_bytes(inode, bytes, &mut uncharge)?;
         Ok(filled)
+    }
+
+    /// Returns once a program may be shown these bytes, by any path.
+    pub(super) fn show_bytes(
+        &self,
+        inode: InodeId,
+        bytes: Range<u64>,
+        before_waiting: &mut dyn FnMut(),
+    ) -> Result<()> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        self.files.page_reads.await_passed_changes(inode, &bytes, &mut *before_waiting)?;
+        self.sizes.show_read(inode, bytes.end, &mut *before_waiting)?;
+        if self.client.may_be_ahead_of_followers(inode, bytes.end) {
+            before_waiting();
+            self.client.await_followers(inode, bytes.end).errno()?;
+        }
+        Ok(())
     }
 
     fn read(

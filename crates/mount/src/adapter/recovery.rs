@@ -59,6 +59,7 @@ impl Adapter {
 
     /// Saves the state that a crash would lose. No request may be in progress, and no [raise](Self::stop_raises).
     pub fn hand_over(&self) -> anyhow::Result<HandedOver> {
+        self.read_windows.revoke_all();
         self.await_paused_discards()?;
         self.files.heed_all_inflations();
         self.records.check_complete()?;

@@ -88,6 +88,7 @@ pub mod set {
 
 pub const FOPEN_DIRECT_IO: u32 = 1 << 0;
 pub const FOPEN_KEEP_CACHE: u32 = 1 << 1;
+pub const FOPEN_NONSEEKABLE: u32 = 1 << 2;
 pub const FOPEN_CACHE_DIR: u32 = 1 << 3;
 pub const FOPEN_NOFLUSH: u32 = 1 << 5;
 pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
@@ -164,7 +165,7 @@ structures! {
         source: u64, source_offset: u64, target_node: u64, target: u64, target_offset: u64, length: u64,
         _flags: u64,
     }
-    IoctlIn = 32 { _handle: u64, _flags: u32, command: u32, _address: u64, in_size: u32, _out_size: u32 }
+    IoctlIn = 32 { handle: u64, _flags: u32, command: u32, _address: u64, in_size: u32, _out_size: u32 }
     IoctlOut = 16 { _result: i32, _unused: [u32; 3] }
 
     FileLock = 24 { start: u64, end: u64, kind: i32, pid: u32 }

@@ -30,8 +30,9 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Far longer than a thread takes to act on an answer.
 const AMPLE_RUN_TIME: Duration = Duration::from_micros(500);
-/// The place of the `PF_` flags, for [`stat_field`].
+/// The places of the `PF_` flags and of the ticks in the thread's own code, for [`stat_field`].
 const FLAGS: usize = 6;
+const USER_TIME: usize = 11;
 /// About 7 ms of pauses.
 const BRIEF_POLLS: usize = 20;
 
@@ -132,9 +133,16 @@ pub fn kernel_stack(thread: u32) -> io::Result<Option<String>> {
     Ok((was_asleep && !is_runnable(thread) && ProcessorUse::of(&directory(thread)) == used).then_some(stack))
 }
 
-/// Counts from the field after the thread's name, which may hold anything.
+/// Counts from the field after the thread's name, which may hold anything. Outside `task`, the times are the whole process's.
 fn stat_field(thread: u32, index: usize) -> Option<u64> {
-    read(thread, "stat").ok()?.rsplit_once(')')?.1.split_whitespace().nth(index)?.parse().ok()
+    read(thread, &format!("task/{thread}/stat"))
+        .ok()?
+        .rsplit_once(')')?
+        .1
+        .split_whitespace()
+        .nth(index)?
+        .parse()
+        .ok()
 }
 
 /// Whether the thread belongs to this process.
@@ -207,7 +215,6 @@ impl AnsweredCall {
 
     /// True only if the thread is seen to have left that call, whose remaining waits are all for pages.
     pub fn has_returned(&self) -> bool {
-        const USER_TIME: usize = 11;
         let thread = self.thread;
         match ThreadState::of(&directory(thread)) {
             ThreadState::Asleep => true,
@@ -469,4 +476,23 @@ fn read(thread: u32, file: &str) -> io::Result<String> {
     let mut text = [0; 512];
     let length = open_proc(thread, file)?.read(&mut text)?;
     Ok(String::from_utf8_lossy(&text[..length]).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+    use crate::fuse::own_calls::this_thread;
+
+    #[test]
+    fn a_threads_time_in_its_own_code_leaves_out_its_siblings() {
+        let ((tell, told), (_running, ended)) = (channel(), channel::<()>());
+        std::thread::spawn(move || (tell.send(this_thread()), ended.recv()));
+        let idle = told.recv().unwrap();
+        while stat_field(this_thread(), USER_TIME) < Some(10) {
+            (0..100_000).for_each(|step| _ = std::hint::black_box(step));
+        }
+        assert!(stat_field(idle, USER_TIME).unwrap() < 10);
+    }
 }

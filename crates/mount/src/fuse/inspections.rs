@@ -158,7 +158,7 @@ fn has_room(
 
 /// The user whom a request counts against. One person can have thousands of subordinate IDs, but only within user
 /// namespaces that she has made. Root's namespaces hold other people's containers.
-fn person_of(request: InHeader) -> u32 {
+pub fn person_of(request: InHeader) -> u32 {
     let owner = (request.uid != 0).then(|| owner_of_outermost_namespace(request.pid)).flatten();
     owner.filter(|&owner| owner != 0).unwrap_or(request.uid)
 }

@@ -51,7 +51,7 @@ pub fn page_faults(thread: u32) -> Option<u64> {
     stat.rsplit_once(')')?.1.split_whitespace().skip(7).take(4).map(|count| count.parse::<u64>().ok()).sum()
 }
 
-pub(super) fn status_field(thread: u32, name: &str) -> Option<String> {
+pub fn status_field(thread: u32, name: &str) -> Option<String> {
     let status = super::thread_state::read_status(format!("/proc/{thread}").as_ref())?;
     String::from_utf8_lossy(&status).lines().find_map(|line| Some(line.strip_prefix(name)?.trim().into()))
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::Part;
 use super::callers::{CallId, WaitingCall};
@@ -28,22 +28,14 @@ pub struct Progress {
     next: u64,
     pub written: u64,
     pub end: u64,
-    /// The request whose answer takes the caller to `next`. Release 0.2.0 ends its records before this field.
-    #[serde(deserialize_with = "or_default")]
+    /// The request whose answer takes the caller to `next`.
     answered: u64,
     /// An append was stored, and yet the kernel returns a short count. Its caller must not append the rest a second time.
-    #[serde(deserialize_with = "or_default")]
     is_miscounted: bool,
     /// The file may have ended at `written`.
-    #[serde(deserialize_with = "or_default")]
     pub is_at_end_of_file: bool,
     /// [`WaitingCall::digest_of_buffers`], when the call was first seen. Only release 0.3.0 reads it, after a rollback.
-    #[serde(deserialize_with = "or_default")]
     buffers: u64,
-}
-
-fn or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(rest: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl Progress {

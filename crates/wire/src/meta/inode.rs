@@ -219,8 +219,7 @@ pub struct AttributeChanges {
     pub accessed: Option<SetTime>,
     /// The modification time.
     pub modified: Option<SetTime>,
-    /// Clears set-ID bits from the mode that the inode has by then. `permissions` is then ignored: it holds the
-    /// sender's own result, for a meta server of protocol 7.
+    /// Clears set-ID bits from the mode that the inode has by then. `permissions` is then ignored.
     pub clear_set_id: Option<SetIdRule>,
     /// The owners for which the host has checked the caller's permission. If the inode has others, nothing changes, and
     /// the answer is [`Error::OwnersChanged`](super::Error::OwnersChanged).

@@ -72,17 +72,15 @@ pub enum Want {
     WriteSlice,
     /// `Owned`, whoever else wants the file. Use it for the call that needed it before answering a recall.
     Own,
-    /// `Cached`, whoever is writing, or `Owned` if the caller has that already. The kernel's pages need it. Since
-    /// protocol version 8.
+    /// `Cached`, whoever is writing, or `Owned` if the caller has that already. The kernel's pages need it.
     Cache,
     /// As `Own`, but ahead of the calls that are waiting. It is for stores to a mapping, which were made under a lease
-    /// that those calls are recalling. The caller reads nothing under that lease once it has asked. Since protocol
-    /// version 8.
+    /// that those calls are recalling. The caller reads nothing under that lease once it has asked.
     WriteBack,
-    /// As `Own`, for pages that may never be modified. Since protocol version 8.
+    /// As `Own`, for pages that may never be modified.
     Map,
     /// As `Status`, but it fails with `WriterIsSilent` rather than take a lease from an expired session. It is for
-    /// questions that no program has asked. Since protocol version 8.
+    /// questions that no program has asked.
     StatusIfHeard,
 }
 
@@ -101,7 +99,7 @@ pub enum Purpose {
 pub enum Unsynced {
     /// None. The owner may still buffer stores to a mapping, and changes that are durable before they return.
     Nothing,
-    /// No longer sent. Where it is stored, it counts as `Writes`.
+    /// Only appends through descriptors that append. A file that loses nothing else can still be renamed.
     Appends,
     /// Any write.
     #[default]
@@ -172,11 +170,10 @@ pub struct InodeInfo {
     #[serde(default)]
     pub is_dense: bool,
     /// One write may have both extended the file and replaced bytes, so that a smaller size than this lies inside that write.
-    /// Since protocol version 10.
     #[serde(default)]
     pub rewritten_size: u64,
     /// Another follower's kernel may lack the published size. Bytes past this offset may be shown to a program only after an
-    /// [`AwaitFollowers`](super::Operation::AwaitFollowers). Since protocol version 10.
+    /// [`AwaitFollowers`](super::Operation::AwaitFollowers).
     pub unconfirmed_from: Option<u64>,
     /// Differs whenever the file has been written in between, whatever its times say. It is `u64::MAX` while the file has
     /// a write epoch. Since protocol version 11.
@@ -230,7 +227,7 @@ pub enum Notice {
         was_cut: bool,
     },
     /// Another call conflicts with this use of the file. Answer with `ReportOpens`, and send an `Open` before the file is
-    /// next opened for writing. Since protocol version 9.
+    /// next opened for writing.
     QueryOpens {
         /// The inode concerned.
         inode: InodeId,

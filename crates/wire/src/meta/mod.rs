@@ -75,7 +75,7 @@ use crate::{CheckIn, CheckInAck, Elected, Service};
 pub const MOUNT_BIT: u64 = 1 << 62;
 /// The longest record that [`Operation::Append`] takes. A longer one needs [`Operation::OrderDirectAppend`].
 pub const MAX_APPEND_BYTES: usize = 1 << 20;
-/// The longest record that [`Operation::OrderDirectAppend`] takes. In protocol version 9 it is 16 MiB.
+/// The longest record that [`Operation::OrderDirectAppend`] takes.
 pub const MAX_DIRECT_APPEND_BYTES: u64 = 16 << 30;
 /// The longest range that one [`Operation::Reserve`] covers.
 pub const MAX_RESERVE_BYTES: u64 = 1 << 30;
@@ -215,6 +215,17 @@ pub enum Request {
     /// Ends an expired session, which frees what was kept for it. Admins only. Fails with [`Error::Invalid`] if the client
     /// has returned, and with [`Error::Busy`] while its late writes may still land. Since protocol version 11.
     EndSilentSession(ClientId),
+    /// Asks whether this version of an unproven chain may serve the chunk. Answered by `Done`, or with [`Error::Busy`].
+    /// Needs no session. Sent only from format level 7.
+    CheckSettled(DoubtQuery),
+    /// As `FilesOnChains`, without the files that those chains may serve while they are unproven. Admins only. Since protocol
+    /// version 11.
+    UnsettledFiles {
+        /// The unproven chains.
+        chains: Vec<ChainId>,
+        /// Where the last page ended.
+        after: Option<SearchCursor>,
+    },
 }
 
 /// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy
@@ -333,7 +344,7 @@ pub struct Call {
     pub operation: Operation,
     /// The client no longer wants the call, of which earlier copies may be waiting at meta or in the network. If the
     /// call has taken effect, it is answered as usual. A direct append has not until it is published. Otherwise it fails
-    /// with [`Error::Withdrawn`] or [`Error::Unfinished`]. A leader of protocol version 7 carries the call out.
+    /// with [`Error::Withdrawn`] or [`Error::Unfinished`].
     #[serde(default)]
     pub withdraw: bool,
 }
@@ -832,7 +843,6 @@ pub enum Operation {
     },
     /// Fails with [`Error::TextBusy`] if any client has the file open for the other purpose, and is otherwise answered with
     /// [`Reply::InodeInfo`]. A client may go on executing the file without asking until it reports that it does not.
-    /// Since protocol version 9.
     Open {
         /// The file that is being opened.
         inode: InodeId,
@@ -855,7 +865,7 @@ pub enum Operation {
         /// What the client has seen.
         report: MappingReport,
     },
-    /// Fails as a rename of the directory would if these files had dropped writes too. Since protocol version 10.
+    /// Fails as a rename of the directory would if these files had dropped writes too.
     CheckLosses {
         /// The directory that is about to be renamed.
         directory: InodeId,
@@ -869,7 +879,7 @@ pub enum Operation {
         directory: InodeId,
     },
     /// Fails with [`Error::Damaged`] if a published chunk of the file is missing or in doubt. Otherwise it is answered with
-    /// [`Reply::NotInDoubt`]. Since protocol version 10.
+    /// [`Reply::NotInDoubt`].
     CheckDoubts {
         /// The file that has been synced.
         inode: InodeId,
@@ -879,7 +889,7 @@ pub enum Operation {
         #[serde(default)]
         is_for_own_writes: bool,
     },
-    /// Waits until the other clients that follow the file have a size that the caller is about to show. Since protocol version 10.
+    /// Waits until the other clients that follow the file have a size that the caller is about to show.
     AwaitFollowers {
         /// The file that has grown.
         inode: InodeId,
@@ -962,7 +972,7 @@ pub struct Publication {
     pub size: u64,
     /// Where the highest write began that lay past the end of the file as the client knew it, or 0.
     pub gaps_end: u64,
-    /// When the client last wrote under any of its range leases on the file. Release 0.2.0 does not say.
+    /// When the client last wrote under any of its range leases on the file.
     pub last_write: Option<Timestamp>,
 }
 
@@ -1042,6 +1052,8 @@ pub enum Reply {
         /// The volume may have a file that lacks bytes, so each sync must send [`Operation::CheckDoubts`].
         #[serde(default)]
         may_have_lost_files: bool,
+        /// Lets the client [extend its leases](catena_types::extension) if meta stops answering.
+        token: Option<catena_types::extension::Token>,
     },
     /// An inode's attributes, and the leases granted on it.
     InodeInfo(Box<InodeInfo>),

@@ -39,7 +39,7 @@ pub struct Copied {
     pub permissions: u16,
     /// The size and the time of the last modification. `None` for a directory, which the move itself empties.
     pub contents: Option<(u64, Timestamp)>,
-    /// The time of the last change, which covers the owner and the extended attributes. 0.2.0 sends none.
+    /// The time of the last change, which covers the owner and the extended attributes.
     pub changed: Option<Timestamp>,
 }
 

@@ -120,7 +120,7 @@ impl Descriptor for Opened {
     }
 
     fn read(&self, bytes: &mut [u8], offset: u64) -> Result<usize> {
-        self.load(bytes, offset)?.map_or_else(|| io::pread(&self.descriptor, bytes, offset), Ok)
+        self.load(bytes, offset)?.map_or_else(|| pread(&self.descriptor, bytes, offset), Ok)
     }
 
     fn stat(&self) -> Result<Status> {
@@ -175,4 +175,12 @@ fn flags(mode: Mode) -> OFlags {
 
 fn status(stat: fs::Stat) -> Status {
     Status(stat.st_mode, stat.st_size as u64)
+}
+
+/// Goes through the C library, so that the library of `catena run` sees the call.
+fn pread(file: &OwnedFd, into: &mut [u8], offset: u64) -> Result<usize> {
+    // SAFETY: the call writes only to `into`.
+    let count = unsafe { libc::pread(file.as_raw_fd(), into.as_mut_ptr().cast(), into.len(), offset as i64) };
+    usize::try_from(count)
+        .map_err(|_| Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO))
 }

@@ -40,12 +40,11 @@ mod sender;
 mod server;
 mod world;
 
-use std::any::Any;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use catena_chain::Event;
-use catena_types::{ChainId, Gate};
+use catena_types::ChainId;
 use twox_hash::XxHash3_64;
 
 pub use self::aftermaths::FIRST_AFTERMATH_SEED;
@@ -86,11 +85,6 @@ pub struct Report {
 
 /// An error says which promise was broken. With `is_traced`, every event is printed.
 pub fn run(seed: u64, is_traced: bool) -> Result<Report, String> {
-    let _open = match seed {
-        FIRST_PROMISE_SEED.. => open(Gate::LeasesThroughOutages)?,
-        FIRST_SETTLING_SEED.. => open(Gate::SettledFiles)?,
-        _ => Box::new(()),
-    };
     let mut cluster = Cluster::new(World::new(seed, is_traced));
     let (mut digest, mut events) = (XxHash3_64::new(), 0);
     while !cluster.has_recovered {
@@ -111,14 +105,6 @@ pub fn run(seed: u64, is_traced: bool) -> Result<Report, String> {
         stall,
         coverage,
     })
-}
-
-/// The gate stays open until the result is dropped.
-fn open(gate: Gate) -> Result<Box<dyn Any>, String> {
-    #[cfg(debug_assertions)]
-    return Ok(Box::new(gate.open_in_test()));
-    #[cfg(not(debug_assertions))]
-    Err(format!("this seed needs {gate:?}, which is shut in a release build; use `--profile simulation`"))
 }
 
 fn record(digest: &mut XxHash3_64, now: Duration, happening: &Happening) {

@@ -13,6 +13,7 @@ use crate::stats::Meter;
 /// A bounded queue of batches between one host's loader threads and its accelerator.
 pub struct BatchQueue<'job> {
     job: &'job Job,
+    max_batches: u64,
     state: Mutex<State>,
     room: Condvar,
     filled: Condvar,
@@ -36,9 +37,14 @@ pub struct Batch {
 
 impl<'job> BatchQueue<'job> {
     pub fn new(job: &'job Job) -> Self {
+        Self::ending_after(job, u64::MAX)
+    }
+
+    /// A queue whose loaders stop once they have read this many batches.
+    pub fn ending_after(job: &'job Job, max_batches: u64) -> Self {
         let window = vec![Batch::default(); job.plan.options.prefetch as usize].into();
         let state = Mutex::new(State { samples_reserved: 0, batches_taken: 0, window, closed: false });
-        Self { job, state, room: Condvar::new(), filled: Condvar::new() }
+        Self { job, max_batches, state, room: Condvar::new(), filled: Condvar::new() }
     }
 
     /// Runs one loader thread until the queue is closed. There is a meter for each of the sampler's methods.
@@ -56,6 +62,9 @@ impl<'job> BatchQueue<'job> {
         while !state.closed {
             self.job.check()?;
             let batch = state.samples_reserved / self.job.plan.options.batch;
+            if batch == self.max_batches {
+                break;
+            }
             if batch < state.batches_taken + state.window.len() as u64 {
                 state.samples_reserved += 1;
                 return Ok(Some(batch));

@@ -5,7 +5,7 @@
 //! Short trials search for the highest demand with 90% use, and a run of the full length must confirm it.
 //! A trial is that run in miniature: its checkpoints are smaller and closer together by the same factor.
 
-mod batch_queue;
+pub mod batch_queue;
 mod run;
 mod search;
 

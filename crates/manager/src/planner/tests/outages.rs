@@ -753,10 +753,8 @@ fn a_former_holder_that_was_resynced_earlier_is_no_old_copy() {
     assert_eq!(cluster.chain(CHAIN).version.last_rollback(), None);
 }
 
-#[cfg(debug_assertions)]
 #[test]
 fn an_unproven_chain_is_settled_as_far_as_its_best_member_that_is_no_old_copy() {
-    let _open = catena_types::Gate::SettledFiles.open_in_test();
     let age = |revision| {
         let recorded_at = [(0, Lineage { lineage_id: 1, revision })].into_iter().collect();
         Some(DriveAge { recorded_at, member_of: vec![CHAIN] })

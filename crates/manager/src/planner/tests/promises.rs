@@ -1,7 +1,7 @@
 //! The operator's orders about chains whose members may be serving without the manager.
 
 use catena_types::lease_times::PROMISE_KEPT;
-use catena_types::{ChainId, FormatLevel, Gate};
+use catena_types::{ChainId, FormatLevel};
 use catena_wire::manager::{Admin, Response};
 
 use super::cluster::{Cluster, State};
@@ -28,7 +28,6 @@ fn orders() -> [Admin; 2] {
 
 #[test]
 fn a_chain_whose_members_are_only_silent_is_not_given_away_or_restored_over() {
-    let _open = Gate::LeasesThroughOutages.open_in_test();
     let mut cluster = with_silent_members();
     for order in orders().into_iter().chain([Admin::ReachEveryChain]) {
         let answer = cluster.planner.admin(&order, cluster.now);
@@ -42,7 +41,6 @@ fn a_chain_whose_members_are_only_silent_is_not_given_away_or_restored_over() {
 
 #[test]
 fn once_one_member_is_off_an_order_waits_for_its_last_promise() {
-    let _open = Gate::LeasesThroughOutages.open_in_test();
     for order in orders() {
         let mut cluster = with_silent_members();
         let (confirmed, off) = (cluster.now, Admin::ConfirmOff(vec!["storage-2".into()]));

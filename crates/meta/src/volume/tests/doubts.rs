@@ -1,8 +1,8 @@
+use catena_types::lease_times::STORAGE_LEASE_ENDS_AFTER;
 use catena_types::{ChainRollbacks, ChainVersion, Rollback};
 
 use super::writing::shared_file;
 use super::*;
-use crate::restore::STORAGE_LEASE_ENDS_AFTER;
 use crate::volume::leases::Right;
 
 /// Writes a file, and rolls its chain back to before that.

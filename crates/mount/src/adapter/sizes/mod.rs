@@ -107,7 +107,7 @@ impl Sizes {
     ///
     /// While a thread truncates or allocates, some kernels give `stat` the smaller of the reply's size and their own. Such a
     /// call can begin after the reply has left, so the kernel must have at least that size by then.
-    pub fn stat(self: &Arc<Self>, node: u64) -> Result<Attributes> {
+    pub fn stat(self: &Arc<Self>, node: u64, only_searches: impl FnOnce() -> bool) -> Result<Attributes> {
         let inode = self.inode(node);
         // A voided reply would void that of an `lseek`'s settle too.
         let is_settling =
@@ -117,7 +117,7 @@ impl Sizes {
         }
         let (high, epoch) = self.look(node, |it| (it.high(), it.epoch()));
         let may_have_stores = self.client.may_have_stores(inode);
-        let found = self.client.getattr(inode).errno()?;
+        let found = self.client.getattr_on_path(inode, only_searches).errno()?;
         if found.size < high && !self.try_to_lower(node, BRIEF_WAIT, &|| self.client.size(inode))? {
             self.adjust_soon(node);
         }
