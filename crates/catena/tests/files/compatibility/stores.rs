@@ -172,6 +172,11 @@ fn the_drive_stores_and_backup_of_level_6_are_read_correctly() {
     start_and_restore(FormatLevel(6));
 }
 
+#[test]
+fn the_drive_stores_and_backup_of_level_7_are_read_correctly() {
+    start_and_restore(FormatLevel(7));
+}
+
 /// Level 1 has no hashes, so only a comparison of the copies could show a lost write. The recording has one copy, so a
 /// corrupt block stands for that.
 #[test]
