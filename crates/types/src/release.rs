@@ -118,8 +118,8 @@ impl Feature {
             Self::LockedMappings | Self::MovedChunks => FormatLevel(6),
             Self::SessionAddresses | Self::SnapshotOmissions => FormatLevel(7),
             Self::ComparedCopies => FormatLevel(7),
-            Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(7),
-            Self::ShortAppends | Self::RequestsForManyChains | Self::NextGroups => FormatLevel(7),
+            Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(8),
+            Self::ShortAppends | Self::RequestsForManyChains | Self::NextGroups => FormatLevel(8),
         }
     }
 
@@ -141,7 +141,7 @@ impl FormatLevel {
     /// The level of a store or a drive that has recorded none.
     pub const FIRST: Self = Self(1);
     /// The highest level that this release knows. A new cluster starts at it.
-    pub const NEWEST: Self = Self(7);
+    pub const NEWEST: Self = Self(8);
 
     /// Whether a cluster at this level may use `feature`.
     pub fn allows(self, feature: Feature) -> bool {

@@ -5,7 +5,7 @@ use std::io;
 use crate::error::malformed;
 
 /// Raised by one in each release that changes a message, the framing, or what a message means.
-pub const PROTOCOL_VERSION: u16 = 11;
+pub const PROTOCOL_VERSION: u16 = 12;
 /// The oldest version that this release talks to: the one before its own.
 pub const OLDEST_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION - 1;
 
