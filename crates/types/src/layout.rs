@@ -5,6 +5,7 @@
 //! run of one. Runs share their stripes, in memory and when encoded.
 
 use std::collections::{BTreeSet, HashMap};
+use std::iter;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -206,9 +207,19 @@ impl Layout {
         Self { runs: self.runs.iter().enumerate().map(compact).collect() }
     }
 
-    /// Binds everything that `newer` binds.
+    /// Binds everything that `newer` binds, in one pass over both layouts.
     pub fn overlay(&mut self, newer: &Self) {
-        newer.runs.iter().for_each(|run| self.bind(run.clone()));
+        let [first, _, ..] = newer.runs() else {
+            return newer.runs.iter().for_each(|run| self.bind(run.clone()));
+        };
+        // Binding a run moves all those after it. So they are set aside, and return once a new run reaches them.
+        let earlier = self.runs.partition_point(|run| run.indexes.end <= first.indexes.start);
+        let mut later = self.runs.split_off(earlier).into_iter().peekable();
+        for run in &newer.runs {
+            self.runs.extend(iter::from_fn(|| later.next_if(|next| next.indexes.start <= run.indexes.end)));
+            self.bind(run.clone());
+        }
+        self.runs.extend(later);
     }
 
     /// Makes a hole.
@@ -328,6 +339,17 @@ mod tests {
         assert_eq!(BTreeSet::from_iter(layout.runs()[0].chains()).len(), 30_000);
     }
 
+    /// Binding these one at a time would move 10^11 runs.
+    #[test]
+    fn a_layout_of_very_many_runs_can_be_laid_over_itself() {
+        let alternating = [run(0..1, 1, 1), run(0..1, 2, 1)];
+        let at = |index: u64| Run { indexes: index..index + 1, ..alternating[index as usize % 2].clone() };
+        let newer: Layout = (0..300_000).map(at).collect();
+        let mut layout = newer.clone();
+        layout.overlay(&newer);
+        assert!(layout == newer);
+    }
+
     #[test]
     fn malformed_layouts_are_refused() {
         for (gap, length, stripe) in [(0, 0, 0), (u64::MAX, 1, 0), (0, 1, 1), (0, 1, 2)] {
@@ -339,7 +361,27 @@ mod tests {
         }
     }
 
+    /// As after decoding, neighbours that could be one run may be two.
+    fn layouts() -> impl Strategy<Value = Layout> {
+        prop::collection::vec((0..2_u64, 1..7_u64, 1..3_u64), 0..12).prop_map(|runs| {
+            let mut end = 0;
+            let next = |(gap, length, generation)| {
+                end += gap + length;
+                run(end - length..end, generation, 2)
+            };
+            Layout { runs: runs.into_iter().map(next).collect() }
+        })
+    }
+
     proptest! {
+        #[test]
+        fn an_overlay_gives_the_same_runs_as_binding_each(mut layout in layouts(), newer in layouts()) {
+            let mut expected = layout.clone();
+            newer.runs().iter().for_each(|run| expected.bind(run.clone()));
+            layout.overlay(&newer);
+            prop_assert_eq!(layout, expected);
+        }
+
         #[test]
         fn a_run_over_the_cluster_is_on_the_chains_of_its_chunks(start in 0..40_u64, length in 1..30_u64, width in 1..12_u32) {
             let run = Run { indexes: start..start + length, generation: 1, stripe: Stripe::of_cluster(width, InodeId(7)).unwrap() };
