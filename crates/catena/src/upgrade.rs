@@ -94,9 +94,11 @@ fn finalise(address: &Address, output: Output) -> Result<()> {
 
 /// Reading a copy gives its blocks their hashes, by which a later pass compares the copies.
 fn compare_copies(address: &Address, cluster: &Cluster) -> Result<()> {
-    /// A drive may learn of the level late, and leaves a chunk that is being written to the next pass.
-    const MAX_READINGS: usize = 3;
-    for depth in [Depth::Data, Depth::Indexes].repeat(MAX_READINGS) {
+    /// A drive learns of the level from its next heartbeat's reply, and leaves a chunk that is being written to the next
+    /// pass. A small cluster is read sooner than either, so each further reading waits first.
+    const PAUSES_S: [u64; 7] = [0, 1, 1, 2, 4, 8, 16];
+    for (pause_s, depth) in PAUSES_S.into_iter().flat_map(|it| [(it, Depth::Data), (0, Depth::Indexes)]) {
+        std::thread::sleep(Duration::from_secs(pause_s));
         let report = fsck::check(address, cluster, depth)?;
         ensure!(
             !report.findings.iter().any(|finding| matches!(finding.flaw, Flaw::Divergent | Flaw::Corrupt)),
