@@ -3,7 +3,7 @@
 **Summary.** Hosts that restored one file in step used about half of 32 servers' capped links. Each read 16 MiB ahead, so all were on the same four chains, and mostly at each chunk's home.
 A server now says how many readers have wanted a block at once. A host that meets such a *crowd* on a slow link reads 96 MiB ahead, from all members. The restore uses 90-92% of the links.
 
-**State.** This entry describes commit `3c45cc8b`, where its figures were measured. The part of the storage servers and the chunk client is in the product, behind [the shut gate](gates.md) `Crowds`. The longer read-ahead is only in that commit.
+**State.** All of this is in the product. The figures were measured at commit `3c45cc8b`, unless a section says otherwise.
 
 ## The result
 
@@ -16,6 +16,9 @@ A server now says how many readers have wanted a block at once. A host that meet
 | The busiest server, times its share | 1.24, 1.43, 1.23 | 1.05, 1.05, 1.04 |
 
 The second column also has the changes of [Leaner reads](leaner-reads.md).
+
+After the port to 0.5.0, `testing/measure/restores --servers 16 --hosts 12 --mib 256 --mbit 120 same-order` used 73% of the links, against 59% in 0.3.0. That is one run of each on four busy cores, and the new code was a debug build.
+The larger trial has not been repeated.
 
 ## The steps
 

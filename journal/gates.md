@@ -2,7 +2,7 @@
 
 **Summary.** Commit `3c45cc8b` holds work that was never released, and it conflicts with release 0.3.0 in 192 files. We merged the crates below the client and meta, and will port the rest feature by feature.
 Each feature that lacks a half or a test, or that is only for speed, stays behind a *gate*: a constant that is false in every build that ships. A test can open one for its own thread.
-Nine gates are shut. [`gates.rs`](../crates/types/src/gates.rs) says what each gains and when to open it.
+Nine gates were shut. [`gates.rs`](../crates/types/src/gates.rs) says what each that remains gains, and when to open it.
 
 ## The options
 

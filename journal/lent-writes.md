@@ -2,9 +2,9 @@
 
 **Summary.** Since [a bug](bugs/abandoned-write-stored-another-files-bytes.md), each write was copied into three sockets, and each member received a whole chunk before it forwarded any.
 Writes are now lent to the socket again, from memory that cannot be reused without a receipt, and are forwarded as they arrive. Together with [the one check](one-check.md), that halves the servers' processor time for a checkpoint,
-and cuts the whole machine's by a third. On capped links one chunk is durable in half the time. **The aim of twice the rate is missed:** with everything on one machine, a large checkpoint is no faster than at `01a14f72`.
+and cuts the whole machine's by a third. On capped links one chunk is durable in half the time. **The aim of twice the rate is missed:** with everything on one machine, a large checkpoint is 1.3 times as fast as without them.
 
-**State.** This entry describes commit `3c45cc8b`, where its figures were measured. The servers' part is in the product, behind [the shut gates](gates.md) `LentWrites` and `CutThrough`. The hosts' lendable buffers are only in that commit.
+**State.** Lending and cut-through are in the product, and cut-through begins at format level 8. The fix for [one shared file](#one-shared-file) and the window that follows the rate are only in commit `3c45cc8b`. The figures are of that commit, but for those [in 0.5.0](#in-050).
 
 ## Lending
 
@@ -14,6 +14,9 @@ and cuts the whole machine's by a third. On capped links one chunk is durable in
 | Keep an abandoned write's memory until the peer closes | No. A frozen server would hold the write budget. |
 | Pass a special type from each buffer to the socket | Every layer between would change, since all of them pass `Bytes`. |
 | **Owners list their addresses, and the lane takes a `Loan`** | Chosen. Memory that is not listed is copied. The peer's next header repays the loan, and otherwise the owner unmaps the memory. |
+
+The mount's buffers lie in [shared memory](../crates/mount/src/fuse/reply_memory.rs), which is freed by punching a hole and is then used again. A hole in a part of a huge page that a socket holds would leave that page in place,
+so only buffers of whole huge pages are lent from there. That rests on reading how Linux truncates a large folio, and we did not provoke it.
 
 ## Cut-through
 
@@ -47,6 +50,16 @@ The very first run also touched the VM's memory for the first time. The script o
 
 With eight writers, receiving from sockets now takes 25% of Catena's time, FUSE's copy 12%, lending and TCP 13%, and the checks 10%. No other function reaches 3%.
 We have not found what limits the large checkpoint. It leaves half of the cores idle. The candidates are memory bandwidth, the loop devices, and [room](room.md), since it takes about a third of the free space.
+
+## In 0.5.0
+
+`testing/measure/from-drives checkpoint --seconds 4 --checkpoint-size 2G`, on a quiet VM with 32 AMD EPYC cores and Linux 6.18, three times in turn. Cells are GiB/s (the machine's CPU-s/GiB). The very first run touched the VM's memory for the first time.
+
+| `d3893ef7` | Lending and cut-through | Lending, and [large steps of allocation](reads-beside-a-checkpoint.md) |
+|---|---|---|
+| 0.59 (24.8), 2.70 (9.0), 2.59 (8.9) | 3.60 (6.8), 3.22 (7.1), 3.52 (7.1) | 3.61 (6.9), 3.41 (7.0), 3.61 (7.0) |
+
+So on loopback the gain is all lending's, and cut-through costs 3% at most. It is for links that are slower than memory.
 
 ## One shared file
 

@@ -112,6 +112,20 @@ impl Memory {
             is_from_source: false,
         }
     }
+
+    /// Whether freeing this leaves its pages unchanged to whoever still holds them.
+    ///
+    /// A source frees memory by punching a hole, and uses its addresses again. If a socket holds a huge page that reaches
+    /// beyond the hole, the kernel only zeroes that part, and the next buffer there would be in the same page.
+    fn has_own_pages(&self) -> bool {
+        match self.is_from_source {
+            true => {
+                self.layout.size() >= HUGE_PAGE_BYTES
+                    && PageSize::of_this_machine().bytes() == ALIGNMENT_BYTES
+            }
+            false => self.layout.size() >= MIN_MAPPED_BYTES,
+        }
+    }
 }
 
 /// The kernel puts a mapping on a huge page only if it is a whole number of them. At most a page of the rest is used.
@@ -267,7 +281,7 @@ impl AsRef<[u8]> for Buffer {
 
 impl Lendable for Buffer {
     fn has_own_pages(&self) -> bool {
-        self.is_counted && self.memory.as_ref().is_some_and(|it| it.layout.size() >= MIN_MAPPED_BYTES)
+        self.is_counted && self.memory.as_ref().is_some_and(Memory::has_own_pages)
     }
 
     fn forfeit(self) {

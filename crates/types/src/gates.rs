@@ -15,16 +15,8 @@ pub enum Gate {
     /// Shut because meta cannot yet say which files those are. Open it once meta does, and a restore after a power cut has
     /// been tested. See journal/settled-files.md.
     SettledFiles,
-    /// Gains: a server forwards a large write while it is still arriving, so three hops take little longer than one.
-    /// Shut because speed waits until no known bug loses data, and its tests on real clusters are missing. Open it with
-    /// those, and with `LentWrites`. See journal/lent-writes.md.
-    CutThrough,
-    /// Gains: the bytes of a write are sent without a copy, which halves the servers' processor time.
-    /// Shut because speed waits until no known bug loses data, and hosts' buffers are not lendable yet. Open it once they
-    /// are. See journal/lent-writes.md.
-    LentWrites,
     /// Gains: a short append writes 15 KiB to the drives, and not 72 KiB.
-    /// Shut because speed waits until no known bug loses data. Open it once a whole cluster has been tested with it through
+    /// Shut because only single drives have been tested with it. Open it once a whole cluster has been, through
     /// power cuts and a rollback of the release. See journal/short-appends.md.
     ShortAppends,
     /// Gains: meta deletes 15,000 chunks a second, with one request for many chains.
@@ -35,13 +27,9 @@ pub enum Gate {
     /// Shut because meta does not send or recover such groups. Open it once meta does, with the store's checksums in them.
     /// See journal/small-changes.md.
     NextGroups,
-    /// Gains: hosts that read one file in step use the links of all its replicas.
-    /// Shut because speed waits until no known bug loses data, and hosts do not yet read further ahead in a crowd. Open it
-    /// once they do. See journal/crowds.md.
-    Crowds,
     /// Gains: a server with several interfaces on one subnet sends through each of them.
-    /// Shut because speed waits until no known bug loses data, and the package does not yet install the ARP settings that
-    /// this needs. Open it once it does. See journal/real-networks.md.
+    /// Shut because the package does not yet install the ARP settings that this needs.
+    /// Open it once it does. See journal/real-networks.md.
     OwnInterfaces,
 }
 
@@ -82,9 +70,7 @@ mod tests {
     #[test]
     fn no_level_allows_a_feature_whose_gate_is_shut() {
         use Feature::*;
-        for feature in
-            [LeasesThroughOutages, SettledFiles, CutThrough, ShortAppends, RequestsForManyChains, NextGroups]
-        {
+        for feature in [LeasesThroughOutages, SettledFiles, ShortAppends, RequestsForManyChains, NextGroups] {
             assert!(
                 feature.level() > FormatLevel(6) && !FormatLevel(u16::MAX).allows(feature),
                 "{feature:?}"

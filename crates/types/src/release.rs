@@ -82,6 +82,9 @@ pub enum Feature {
     SessionAddresses,
     /// Meta stores which files are incomplete in each snapshot, so that a new leader can still name them.
     SnapshotOmissions,
+    /// Every client tells meta before its first write in place under a shared lease, so a dead appender costs one fence. An earlier
+    /// client would overwrite unannounced.
+    AnnouncedOverwrites,
     /// Finalising has compared the copies by their hashes if any block had only a CRC, so drives need not look for one.
     ComparedCopies,
     /// A chain's members serve on each other's promises while no manager answers, and hosts extend their leases through
@@ -120,6 +123,7 @@ impl Feature {
             Self::ComparedCopies => FormatLevel(7),
             Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(8),
             Self::ShortAppends | Self::RequestsForManyChains | Self::NextGroups => FormatLevel(8),
+            Self::AnnouncedOverwrites => FormatLevel(8),
         }
     }
 
@@ -128,7 +132,6 @@ impl Feature {
         Some(match self {
             Self::LeasesThroughOutages => Gate::LeasesThroughOutages,
             Self::SettledFiles => Gate::SettledFiles,
-            Self::CutThrough => Gate::CutThrough,
             Self::ShortAppends => Gate::ShortAppends,
             Self::RequestsForManyChains => Gate::RequestsForManyChains,
             Self::NextGroups => Gate::NextGroups,

@@ -2,6 +2,7 @@
 
 mod checker;
 mod cluster;
+mod cut_through;
 mod faults;
 mod hung_drive;
 mod intruders;

@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use catena_types::{Gate, InodeId, Moment};
+use catena_types::{InodeId, Moment};
 
 use crate::ChunkClient;
 
@@ -26,10 +26,7 @@ pub struct Crowd {
 
 impl Crowd {
     pub fn observe(&self, inode: InodeId, fellow_readers: u32, waited: Duration) {
-        if Gate::Crowds.is_open()
-            && waited >= MIN_WAIT
-            && (fellow_readers >= MIN_FELLOW_READERS || self.is_reading(inode))
-        {
+        if waited >= MIN_WAIT && (fellow_readers >= MIN_FELLOW_READERS || self.is_reading(inode)) {
             self.inode.store(inode.0, Relaxed);
             self.until_ns.store((Moment::now().0 + REMEMBERED_FOR).as_nanos() as u64, Relaxed);
         }
@@ -51,13 +48,12 @@ impl ChunkClient {
     }
 }
 
-#[cfg(all(test, debug_assertions))]
+#[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn a_crowd_needs_both_fellow_readers_and_a_wait_and_is_soon_forgotten() {
-        let _open = Gate::Crowds.open_in_test();
         let (crowd, file) = (Crowd::default(), InodeId(7));
         crowd.observe(file, 100, Duration::from_millis(1));
         crowd.observe(file, 1, Duration::from_secs(1));

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catena_types::{CHUNK_BYTES, Chain, ChainId, ChunkId, Gate, Member, Refusal};
+use catena_types::{CHUNK_BYTES, Chain, ChainId, ChunkId, Member, Refusal};
 use catena_wire::storage::Read;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustix::event::PollFd;
@@ -388,8 +388,7 @@ impl<'a, 'p> Fetch<'a, 'p> {
         let max_readers = has_choice.then(|| self.shared.load.lock().tolerable_readers(bytes)).flatten();
         let home =
             self.piece.chunk.home(targets.iter().copied()).filter(|_| !self.is_hot && !self.is_in_a_crowd);
-        let may_be_turned_away =
-            Gate::Crowds.is_open() && has_choice && home.is_some() && bytes >= MIN_BYTES_TO_TURN_AWAY;
+        let may_be_turned_away = has_choice && home.is_some() && bytes >= MIN_BYTES_TO_TURN_AWAY;
         let max_fellow_readers = may_be_turned_away.then_some(MIN_FELLOW_READERS - 1);
         let chosen = self.shared.load.lock().begin_read(&targets, home, bytes, Instant::now());
         let Some(&member) = candidates.iter().find(|member| Some(member.target) == chosen) else { return };

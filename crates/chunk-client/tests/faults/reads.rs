@@ -91,10 +91,8 @@ fn slow_reads_leave_an_overloaded_server_but_are_served_when_all_are_overloaded(
     });
 }
 
-#[cfg(debug_assertions)]
 #[test]
 fn a_read_that_is_turned_away_as_one_of_a_crowd_is_served_once() {
-    let _open = catena_types::Gate::Crowds.open_in_test();
     let cluster = Cluster::with_a_chunk();
     cluster.set(&[0, 1, 2], Mood::Crowded);
     cluster.read_many(5);

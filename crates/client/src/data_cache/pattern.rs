@@ -40,12 +40,14 @@ pub(super) struct Read {
     pub handle: Option<Handle>,
     pub now: Moment,
     pub has_spare_cores: bool,
+    /// See [`ChunkClient::is_in_a_crowd`](catena_chunk_client::ChunkClient::is_in_a_crowd).
+    pub is_in_a_crowd: bool,
 }
 
 impl Read {
     pub fn new(wanted: &CachedRead, file_size: u64, now: Moment, has_spare_cores: bool) -> Self {
         let handle = (wanted.read_kind != ReadKind::PageCache).then_some(wanted.handle);
-        Self { range: wanted.range.clone(), file_size, handle, now, has_spare_cores }
+        Self { range: wanted.range.clone(), file_size, handle, now, has_spare_cores, is_in_a_crowd: false }
     }
 }
 
@@ -62,6 +64,8 @@ pub(super) struct Prediction {
     pub is_followed: bool,
     /// A long run has read these bytes lately, so several processes are probably loading the file.
     pub repeats_a_load: bool,
+    /// Many hosts seem to be loading the file in step, so only a long read-ahead would use all the servers.
+    pub loads_with_a_crowd: bool,
 }
 
 /// Reads that start at equal distances, and do not make a run.
@@ -242,9 +246,13 @@ impl FilePattern {
             // The run reached the end of the file, and would probably have gone on in a longer file.
             run.record((2 * run.length).max(32 * BLOCK), &mut self.record, host);
         }
+        let is_open_ended =
+            run.class.starts_the_file && run.span.end >= LOAD_BYTES / 8 && ahead >= run.length;
+        let loads_with_a_crowd =
+            read.is_in_a_crowd && ahead > 0 && (is_open_ended || run.length >= LOAD_BYTES / 2);
         let age = read.now - run.began;
         self.runs.push(run);
-        Prediction { ahead, stride, age, is_followed, repeats_a_load }
+        Prediction { ahead, stride, age, is_followed, repeats_a_load, loads_with_a_crowd }
     }
 
     /// Notes that the latest read's run is being read ahead up to `offset`. Returns whether that is further than

@@ -27,6 +27,10 @@ const MAX_STRIDED_FETCHES: u64 = 8;
 const SHARES_OF_ROOM: u64 = 4;
 const MIN_PROTECTION: Duration = Duration::from_millis(50);
 const MAX_PROTECTION: Duration = Duration::from_secs(5);
+/// A run in a crowd may read this many times the free memory ahead, and so comes to hold three quarters of it all.
+const ROOMS_IN_A_CROWD: u64 = 3;
+/// So much takes long to arrive over full links.
+const PROTECTION_IN_A_CROWD: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Plan {
@@ -101,6 +105,10 @@ impl Planner<'_> {
             return 0;
         }
         let room = self.store.read_ahead_room(self.read.now) as u64;
+        if self.prediction.loads_with_a_crowd {
+            let all = room + self.store.unread_bytes() as u64;
+            return ROOMS_IN_A_CROWD * room.min(all / (ROOMS_IN_A_CROWD + 1));
+        }
         let max_ahead = MAX_AHEAD_BYTES.max(2 * (self.read.range.end - self.read.range.start));
         self.prediction.ahead.min(max_ahead).min(room / SHARES_OF_ROOM)
     }
@@ -175,7 +183,10 @@ impl Planner<'_> {
 
     /// A run that has been quiet for several times its age has probably ended.
     fn insert_ahead(&mut self, range: Range<u64>, wanted: &Range<u64>) -> Option<Arc<Extent>> {
-        let protection = (4 * self.prediction.age).clamp(MIN_PROTECTION, MAX_PROTECTION);
+        let protection = match self.prediction.loads_with_a_crowd {
+            true => PROTECTION_IN_A_CROWD,
+            false => (4 * self.prediction.age).clamp(MIN_PROTECTION, MAX_PROTECTION),
+        };
         self.store.insert_ahead(self.lease, range, wanted, self.read.now + protection)
     }
 }

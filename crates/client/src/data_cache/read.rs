@@ -27,6 +27,7 @@ impl DataCache {
         let State { data, lease_generation, attributes, .. } = &mut **state;
         let (lease, range) = (data.lease_id(self, *lease_generation), &wanted.range);
         let read = Read::new(wanted, attributes.size, Moment::now(), has_spare_cores());
+        let read = Read { is_in_a_crowd: io.chunks.is_in_a_crowd(read.now), ..read };
         let (Plan { sources, prefetches }, retention) = self.plan(&mut data.pattern, lease, wanted, &read);
         if sources.is_empty() && prefetches.is_empty() {
             return Ok(None);

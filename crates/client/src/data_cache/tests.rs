@@ -19,6 +19,7 @@ struct Host {
     now: Moment,
     read_kind: ReadKind,
     has_spare_cores: bool,
+    is_in_a_crowd: bool,
     /// New memory is never ready.
     is_growth_stuck: bool,
     used: u64,
@@ -47,6 +48,7 @@ impl Host {
             now,
             read_kind,
             has_spare_cores: true,
+            is_in_a_crowd: false,
             is_growth_stuck: false,
             used: 0,
             fetched: 0,
@@ -60,6 +62,7 @@ impl Host {
         let (lease, handle) = (file.data.lease_id(&self.cache, file.lease_generation), Handle(handle));
         let wanted = CachedRead { handle, range: range.clone(), read_kind: self.read_kind, is_copied: false };
         let read = Read::new(&wanted, file.size, self.now, self.has_spare_cores);
+        let read = Read { is_in_a_crowd: self.is_in_a_crowd, ..read };
         let (plan, retention) = self.cache.plan(&mut file.data.pattern, lease, &wanted, &read);
         let (before, mut covered) = (self.fetched, range.start);
         for extent in &plan.sources {
@@ -102,6 +105,19 @@ impl Host {
     fn take_figures(&mut self) -> (f64, u64) {
         let ratio = std::mem::take(&mut self.fetched) as f64 / std::mem::take(&mut self.used) as f64;
         (ratio, std::mem::take(&mut self.misses))
+    }
+}
+
+#[test]
+fn in_a_crowd_a_load_is_read_far_ahead_and_a_header_or_a_slice_is_not() {
+    let unread_mib = |is_in_a_crowd, range| {
+        let mut host = Host { is_in_a_crowd, ..Host::new(0) };
+        host.run(&mut file(1 << 30), range, CHUNK);
+        (host.fetched - host.used) >> 20
+    };
+    assert!(unread_mib(true, 0..2 * CHUNK) << 20 > READ_AHEAD_BYTES as u64 / 2);
+    for range in [0..CHUNK, 10 * CHUNK..14 * CHUNK] {
+        assert_eq!(unread_mib(true, range.clone()), unread_mib(false, range));
     }
 }
 

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use catena_types::{Buffer, CHUNK_BYTES};
+use catena_types::{Buffer, CHUNK_BYTES, Lendable};
 
 use crate::budget::Credit;
 
@@ -114,7 +114,7 @@ impl Dirty {
     pub fn into_outgoing(self) -> Outgoing {
         Outgoing {
             start: self.start,
-            window: self.window.freeze(),
+            window: self.window.freeze_lendable(),
             runs: self.runs,
             _credit: Some(self.credit),
         }

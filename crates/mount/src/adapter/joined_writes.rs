@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catena_client::{Credit, Handle, InodeId, LongWrite, WriteKind, ZeroCopyBuffer};
-use catena_types::Buffer;
+use catena_types::{Buffer, Lendable};
 use rustix::io::{Errno, Result};
 
 use super::write::Joined;
@@ -580,6 +580,6 @@ impl<'work> Joining<'work> {
                 return Err(Errno::IO);
             }
         }
-        Ok(ZeroCopyBuffer { bytes: buffer.freeze(), memory_bytes: Buffer::allocated_for(length) })
+        Ok(ZeroCopyBuffer { bytes: buffer.freeze_lendable(), memory_bytes: Buffer::allocated_for(length) })
     }
 }

@@ -179,6 +179,29 @@ mod tests {
     }
 
     #[test]
+    fn lent_pages_stay_as_they_were_when_their_addresses_are_used_again() {
+        use std::io::Read;
+
+        use rustix::pipe::{IoSliceRaw, SpliceFlags, vmsplice};
+
+        const BYTES: usize = 2 * HUGE_PAGE_BYTES;
+        let (mapping, mut lent) = (mapping(PageSize::of_this_machine()), [0; 4096]);
+        let (mut read_end, write_end) = std::io::pipe().unwrap();
+        let first = mapping.take(BYTES, BYTES).unwrap();
+        // SAFETY: the memory is used only while it is taken, and `vmsplice` only reads it.
+        unsafe {
+            first.write_bytes(b'a', BYTES);
+            let page = IoSliceRaw::from_slice(std::slice::from_raw_parts(first.as_ptr(), lent.len()));
+            assert_eq!(vmsplice(&write_end, &[page], SpliceFlags::empty()), Ok(lent.len()));
+            mapping.give_back(first, BYTES);
+            assert_eq!(mapping.take(BYTES, BYTES), Some(first));
+            first.write_bytes(b'b', BYTES);
+        }
+        read_end.read_exact(&mut lent).unwrap();
+        assert!(lent == [b'a'; 4096]);
+    }
+
+    #[test]
     fn freeing_buffers_frees_their_pages_and_leaves_their_neighbours_alone() {
         for page in [PageSize::of_this_machine(), PageSize::LARGEST] {
             let mapping = mapping(page);

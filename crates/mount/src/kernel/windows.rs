@@ -21,6 +21,9 @@ const DEFAULT_WINDOW_BYTES: u64 = 128 << 10;
 const WIDE_WINDOW_BYTES: u64 = 256 << 10;
 /// A run wastes up to two windows at its ends, so only runs of this length get the wide one.
 const LONG_RUN_BYTES: u64 = 8 * WIDE_WINDOW_BYTES;
+/// A wider one than this is no faster for samples of a few MiB, and wastes half as much as they use.
+const WIDEST_WINDOW_BYTES: u64 = 2 * WIDE_WINDOW_BYTES;
+const LONGER_RUN_BYTES: u64 = 6 * WIDEST_WINDOW_BYTES;
 /// Bounds the weight of one scan of a whole file.
 const MAX_MEAN_RUN_BYTES: u64 = 4 * LONG_RUN_BYTES;
 /// Beyond this many files, everything is learned again.
@@ -83,6 +86,7 @@ impl Faults {
     /// `None` leaves the choice to the operator's setting.
     fn window(&self) -> Option<u64> {
         match self.further_bytes.checked_div(self.runs)? {
+            LONGER_RUN_BYTES.. => Some(WIDEST_WINDOW_BYTES),
             LONG_RUN_BYTES.. => Some(WIDE_WINDOW_BYTES),
             mean => Some(mean.next_power_of_two().max(MIN_WINDOW_BYTES))
                 .filter(|&window| window < DEFAULT_WINDOW_BYTES && self.runs >= MIN_RUNS_TO_NARROW),
@@ -180,7 +184,17 @@ mod tests {
     #[test]
     fn the_window_follows_the_size_of_the_samples() {
         let mut faults = Faults::default();
-        let windows = [2 << 10, 4 << 20, 512 << 10, 2 << 10].map(|bytes| window_after(&mut faults, bytes));
-        assert_eq!(windows, [Some(MIN_WINDOW_BYTES), Some(WIDE_WINDOW_BYTES), None, Some(MIN_WINDOW_BYTES)]);
+        let windows =
+            [2 << 10, 4 << 20, 9 << 18, 512 << 10, 2 << 10].map(|bytes| window_after(&mut faults, bytes));
+        assert_eq!(
+            windows,
+            [
+                Some(MIN_WINDOW_BYTES),
+                Some(WIDEST_WINDOW_BYTES),
+                Some(WIDE_WINDOW_BYTES),
+                None,
+                Some(MIN_WINDOW_BYTES)
+            ]
+        );
     }
 }

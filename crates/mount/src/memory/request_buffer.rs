@@ -7,8 +7,8 @@
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use catena_client::ZeroCopyBuffer;
+use catena_types::Lendable;
 use memmap2::{Advice, MmapMut, UncheckedAdvice};
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
@@ -99,7 +99,7 @@ impl RequestBuffer {
 
     /// Wraps the first `length` bytes. The buffer returns to its pool when the last reference to them is dropped.
     pub fn into_zero_copy(self, length: usize) -> ZeroCopyBuffer {
-        ZeroCopyBuffer { memory_bytes: self.resident_bytes(), bytes: Bytes::from_owner(self).slice(..length) }
+        ZeroCopyBuffer { memory_bytes: self.resident_bytes(), bytes: self.freeze_lendable().slice(..length) }
     }
 
     fn region(&self) -> &Region {
@@ -132,12 +132,43 @@ impl DerefMut for RequestBuffer {
     }
 }
 
+impl Lendable for RequestBuffer {
+    fn forfeit(mut self) {
+        self.region = None;
+    }
+}
+
 impl Drop for RequestBuffer {
     fn drop(&mut self) {
+        let Some(region) = self.region.take() else { return };
         let mut spare = self.pool.spare.lock();
         let kept: usize = spare.iter().map(|region| region.resident_bytes).sum();
-        if kept + self.resident_bytes() <= self.pool.max_spare_bytes {
-            spare.extend(self.region.take());
+        if kept + region.resident_bytes <= self.pool.max_spare_bytes {
+            spare.push(region);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use catena_types::Loan;
+
+    use super::*;
+
+    #[test]
+    fn a_buffer_that_a_socket_may_still_read_receives_no_other_request() {
+        for is_repaid in [false, true] {
+            let pool = RequestBuffers::new(usize::MAX);
+            let request = pool.take().unwrap().into_zero_copy(1 << 20).bytes;
+            let loan = Loan::of(&request.slice(HEADER_BYTES..)).unwrap();
+            drop(request);
+            assert!(pool.spare.lock().is_empty());
+            if is_repaid {
+                loan.repay()
+            } else {
+                drop(loan)
+            }
+            assert_eq!(pool.spare.lock().len(), usize::from(is_repaid));
         }
     }
 }

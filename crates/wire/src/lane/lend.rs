@@ -9,12 +9,15 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 
 use parking_lot::Mutex;
 use rustix::pipe::{IoSliceRaw, PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, vmsplice};
+use rustix::process::{Resource, getrlimit};
 
 /// For less than this, a copy is cheaper than the extra system call.
 pub const MIN_BYTES: usize = 128 << 10;
 const PIPE_BYTES: usize = 1 << 20;
 /// An ordinary user may have 64 MiB of pipes. Past that, every program of that user gets tiny ones.
 const MAX_PIPES: usize = 24;
+/// A pipe keeps three descriptors, which the program that loaded this library may need. So it gets one for so many of its limit.
+const DESCRIPTORS_FOR_EACH_PIPE: u64 = 128;
 
 /// A pipe is needed only during a call that never blocks, so a few serve any number of threads.
 static PIPES: Mutex<Pipes> = Mutex::new(Pipes::of(0));
@@ -45,6 +48,10 @@ pub fn try_send(socket: BorrowedFd<'_>, parts: &[IoSlice<'_>]) -> Option<io::Res
     Some(sent.map_err(Into::into))
 }
 
+fn max_pipes(max_descriptors: Option<u64>) -> usize {
+    max_descriptors.map_or(MAX_PIPES, |limit| MAX_PIPES.min((limit / DESCRIPTORS_FOR_EACH_PIPE) as usize))
+}
+
 impl Pipes {
     const fn of(process: u32) -> Self {
         Self { process, idle: Vec::new(), made: 0 }
@@ -54,7 +61,7 @@ impl Pipes {
         if self.process != process {
             *self = Self::of(process);
         }
-        if self.idle.is_empty() && self.made < MAX_PIPES {
+        if self.idle.is_empty() && self.made < max_pipes(getrlimit(Resource::Nofile).current) {
             self.made += 1;
             return Pipe::new().ok();
         }
@@ -87,6 +94,11 @@ impl Pipe {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_process_that_may_open_few_files_keeps_its_descriptors() {
+        assert_eq!([Some(64), Some(1024), Some(1 << 20), None].map(max_pipes), [0, 8, MAX_PIPES, MAX_PIPES]);
+    }
 
     #[test]
     fn pipes_are_few_however_many_threads_send_and_none_is_inherited() {

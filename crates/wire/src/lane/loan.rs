@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::{Buf, Bytes};
-use catena_types::{Gate, Loan};
+use catena_types::Loan;
 
 use super::{Lane, as_slices};
 use crate::no_sigpipe::without_sigpipe;
@@ -12,7 +12,7 @@ impl Lane {
     /// As [`Self::try_send`], but lends the bytes if their memory allows that. The peer must send no header until it has
     /// read them all, unless it will never use them.
     pub fn try_lend(&mut self, bytes: &mut Bytes) -> io::Result<bool> {
-        if Gate::LentWrites.is_open() && self.loan.is_none() && self.would_lend(bytes.len()) {
+        if self.loan.is_none() && self.would_lend(bytes.len()) {
             self.loan = Loan::of(bytes).map(Box::new);
         }
         let mut rest = &bytes[..];

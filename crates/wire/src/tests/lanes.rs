@@ -42,11 +42,9 @@ fn lanes_are_spread_over_a_servers_interfaces_and_avoid_one_that_cannot_be_reach
     assert_eq!(lanes_on_extra(Relay::to(server.address()).address), 0);
 }
 
-#[cfg(debug_assertions)]
 #[test]
 fn a_lent_write_to_a_lane_that_was_reset_raises_no_sigpipe() {
-    use catena_types::{Buffer, Gate, Lendable};
-    let _open = Gate::LentWrites.open_in_test();
+    use catena_types::{Buffer, Lendable};
     let cluster = Cluster::new();
     let (server, _) = cluster.start();
     let mut lane = LanePool::new(&cluster.client).get(server.address(), soon()).unwrap();
@@ -67,11 +65,9 @@ fn a_lent_write_to_a_lane_that_was_reset_raises_no_sigpipe() {
     assert!(!is_sigpipe_pending());
 }
 
-#[cfg(debug_assertions)]
 #[test]
 fn lent_bytes_stay_as_they_were_after_their_sender_has_given_up() {
-    use catena_types::{Buffer, Gate, Lendable};
-    let _open = Gate::LentWrites.open_in_test();
+    use catena_types::{Buffer, Lendable};
     const BYTES: usize = 8 << 20;
     let cluster = Cluster::new();
     let (server, _) = cluster.start();

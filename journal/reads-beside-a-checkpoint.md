@@ -1,0 +1,71 @@
+# Reads beside a checkpoint
+
+**Summary.** While a checkpoint was written, the training job's reads fell to about a third. We looked for the queue in which they wait, and tried to let them pass it in four places.
+On one machine, each way gave the reads only what it took from the checkpoint, because both are limited by the same cores and memory. What helped was to make [writes cheaper](lent-writes.md): reads during a checkpoint
+rose from 1.7-1.9 to 2.3-2.5 GiB/s, and the checkpoint from 2.0 to 2.2-2.3. So no limit on writes is in the product. **The aim of keeping 60% of the reads is missed.**
+
+## Where reads wait
+
+We sampled the storage servers' threads in `/proc`, 304 times, during the job on four cores. Runnable threads outnumbered blocked ones by more than ten to one. Of the blocked ones:
+
+| Waiting for | Reads | Writes |
+|---|--:|--:|
+| The device | 55 | 36 |
+| The data file's inode lock, it seems: they were in ext4's `read_iter` or `write_iter`, before any I/O | 24 | 52 |
+
+Another 63 were in `fallocate`, which takes that lock and waits for all direct I/O to the file. At the start of a burst, each write that finds no preallocated space allocates only its own 4 MiB.
+A device also serves a read after the writes that it already has, which [the drive's queue](drive-queues.md) allows to be 40 ms of work. That left these candidates:
+
+| Place | What we tried |
+|---|---|
+| The inode lock | *Doubling:* a write that lacks space allocates as much as the burst has used. *Large steps:* up to 256 MiB at once |
+| The device | *Turns:* while a drive is being read, only one or two large writes are in `pwrite` at once |
+| The scheduler | Threads have a niceness of 10 while they move a large write |
+| The host | Eight chunks in flight, not 32 |
+
+## Measurements
+
+    testing/measure/from-drives train --gibps 100 --seconds 7 --checkpoint-every 3.2
+
+A quiet VM with 32 AMD EPYC cores and Linux 6.18, twelve drives in memory, plain mounts. The loaders read flat out, every byte is checked, and each run has two checkpoints of 2 GiB, of which the slower is shown.
+The rows ran in turn, three times. The first round also touched the VM's memory for the first time, which spoils its first rows.
+
+| | Reads during a checkpoint, GiB/s | The checkpoint, GiB/s | p99.9, ms |
+|---|---|---|---|
+| `d3893ef7` | 1.97, 1.89, 1.70 | 0.75, 1.98, 2.04 | 484, 403, 350 |
+| **Lent writes and cut-through** | 2.71, 2.27, 2.52 | 1.57, 2.22, 2.32 | 289, 298, 292 |
+| Those, and doubling | 2.44, 1.90, 1.88 | 1.91, 2.55, 2.65 | 296, 350, 285 |
+| Those, and large steps | 2.03, 2.51, 2.40 | 2.30, 2.20, 2.37 | 292, 292, 296 |
+| Doubling, and two turns | 2.24, 2.10, 2.71 | 2.28, 2.25, 2.18 | 342, 306, 300 |
+| Doubling, and one turn, written 1 MiB at a time | 2.59, 2.74, 2.75 | 1.86, 2.10, 2.08 | 275, 392, 258 |
+| Doubling, and niceness | 2.40, 2.36, 2.67 | 2.22, 1.85, 2.22 | 300, 329, 273 |
+| Doubling, and eight chunks in flight | 2.40, 2.19, 1.92 | 2.34, 2.20, 2.48 | 306, 289, 292 |
+| Large steps, one turn and niceness | 2.64, 2.42, 2.56 | 2.20, 2.01, 2.31 | 244, 315, 279 |
+
+The commit "Try four ways to let reads pass a checkpoint" has the code, and the next one removes it.
+
+## The limit
+
+In the last two rounds, every row with lent writes lies near one line: the reads plus twice the checkpoint come to 6.1 to 7.2 GiB/s. The line's end is the checkpoint alone, at 3.2 to 3.6 GiB/s and 7 CPU-s/GiB.
+So we guessed wrongly that priority for reads would be free. Hosts, servers and loop devices share this machine, and all of them copy memory. Priority only chooses a point on the line.
+
+Beside a checkpoint of 2.0 GiB/s, the line leaves at most 3 GiB/s for reads, or about 45% of its other end. Keeping 60% needs a checkpoint that makes 5 GiB/s alone, or one that is slower than that of 0.3.0.
+
+## A write window on the host
+
+An earlier prototype, whose code is lost, kept fewer chunks in flight while its host was also reading. These figures are from its notes, and we could not repeat them.
+
+| | Reads kept | p99.9, ms | The checkpoint, GiB/s |
+|---|---|---|---|
+| Without the window | About 20% | 329 | 1.97 |
+| With it | 46-59% | 180 | 1.58 |
+| With at least five chunks in flight | | It gained less | As without |
+
+That is the same trade. We require a checkpoint that is no slower than that of 0.3.0, which rules out the second row. The third would spend the tenth that lending has gained.
+We left it out, because five chunks match that rate only at this machine's latency. Where a chunk takes 40 ms, as on busy drives, they would limit a host that reads to 0.5 GiB/s, however many drives there are.
+One turn for each drive has a like flaw: a device with a long latency needs more than 1 MiB in flight.
+
+## What is left
+
+- With hosts and servers on separate machines, they share only links and drives. Doubling and turns may be free there. We have not measured that.
+- On saturated drives, the weights of [the drive's queue](drive-queues.md#what-the-shares-cost) decide, and give reads 80%.
