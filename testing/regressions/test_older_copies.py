@@ -297,6 +297,39 @@ def test_files_are_in_doubt_once_a_drive_shows_that_the_trusted_ones_had_lost_wr
     expect(listed(lab, "in_doubt") == {"/file"}, "fsck does not list the file")
 
 
+def test_the_copies_of_a_snapshots_chunks_come_into_doubt_with_their_originals(lab: Lab) -> None:
+    lab.up()
+    changes: dict[str, Callable[[Path], object]] = {
+        "written": lambda it: write_file(it, b"C", 0),
+        "punched": lambda it: lab.run("fallocate", "--punch-hole", "--length", 1, it),
+        "cut and grown": lambda it: [os.truncate(it, size) for size in (len(OLD) - 1, len(OLD))],
+    }
+    names = {f"tree/{name}-{number}": change for name, change in changes.items() for number in range(4)}
+    lab.path(0, "tree").mkdir()
+    for name in names:
+        write_file(lab.path(0, name), OLD)
+    lab.copy_disks("manager-0", *OTHERS)
+    for name in [*names] * 2:  # Staging the second write makes the first one's commit durable.
+        write_file(lab.path(0, name), NEW, 0)
+    lab.catena("snapshot", "create", lab.path(0, "tree"), "frozen")
+    chains = {name: lab.chain(name)["chain"] for name in names}
+    lab.signal(signal.SIGSTOP, "manager-0")
+    lab.power_cut(*lab.servers())
+    lab.kill("manager-0")
+    lab.roll_back("manager-0", *OTHERS)
+    lab.each("start", "manager-0", *OTHERS)
+    wait_until(lambda: do_all_chains_wait(lab), "every chain waits", 60)
+    lab.admin("trust", "--drives-are-current")
+    for name, change in names.items():
+        change(lab.path(0, name))
+    moved = [name for name in names if lab.chain(name)["chain"] != chains[name]]
+    expect(not moved, f"a doubt on their originals' chains would not cover {moved}")
+    lab.do("start", "storage-0")
+    for name in names:
+        path = lab.path(1, name)
+        expect(eventually(lambda: is_io_error(attempt(read_file, path)), 60), f"{name} has old bytes")  # noqa: B023
+
+
 def test_chunks_that_are_short_for_a_good_reason_read_as_zeros(lab: Lab) -> None:
     lab.up(cache_mib=0)
     tree, local = lab.path(0, "tree"), lab.scratch / "local"

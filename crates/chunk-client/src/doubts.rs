@@ -66,6 +66,12 @@ impl ChunkClient {
         self.0.table.view().rolled_back.iter().map(|(&chain, &version)| (chain, version)).collect()
     }
 
+    /// Whether bytes that the chain serves now may be put in doubt later, because an operator has vouched for its drives.
+    /// A doubt covers only its own chain, so a copy of such bytes should stay there.
+    pub fn may_come_into_doubt(&self, chain: ChainId) -> bool {
+        self.0.table.view().rolled_back.contains_key(&chain)
+    }
+
     /// The chains that withhold reads, each with its latest known version.
     pub fn withholding_chains(&self) -> BTreeMap<ChainId, ChainVersion> {
         self.0.table.view().withholding.clone()

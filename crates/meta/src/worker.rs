@@ -206,11 +206,20 @@ impl Worker<'_> {
             }
             Err(error) => return Err(self.classify(error)),
         };
-        let (copy, payload) =
-            (self.place(index)?, Payload::checksummed(0, bytes.freeze().slice(..stored_bytes)));
+        let payload = Payload::checksummed(0, bytes.freeze().slice(..stored_bytes));
         let operation = Operation::Patch { patch: Patch::replace(stored_bytes as u32), create: true };
-        self.patch(index, copy.place(index), operation, &payload).map_err(|error| self.classify(&error))?;
-        Ok(Layout::from_iter([copy]))
+        let store = |copy: Run| {
+            self.patch(index, copy.place(index), operation, &payload)
+                .map_err(|error| self.classify(&error))?;
+            Ok(Layout::from_iter([copy]))
+        };
+        if self.chunks.may_come_into_doubt(chain) {
+            match store(Run::single(index, Place { generation: self.job.epoch.0, chain })) {
+                Err(JobError::NoSpace) => {}
+                outcome => return outcome,
+            }
+        }
+        store(self.place(index)?)
     }
 
     fn ends_within(&self, chain: ChainId, chunk: ChunkId, length: u32) -> Result<bool, JobError> {

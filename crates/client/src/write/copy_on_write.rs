@@ -6,8 +6,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use catena_types::{Buffer, CHUNK_BYTES, ChunkId, Epoch, Patch, Payload};
+use catena_types::{
+    Buffer, CHUNK_BYTES, ChunkId, Epoch, Lendable, Operation, Patch, Payload, Place, Refusal, Run,
+};
 
 use super::behind::Sends;
 use super::placement::{NewChunk, SEARCH_FOR_ROOM};
@@ -27,7 +30,7 @@ impl Core {
         let length = send.dirty_tail.unwrap_or(CHUNK_BYTES).max(written_end);
         let (mut copy, stored_bytes) = self.read_frozen(chunk, length, send.bytes.runs())?;
         send.bytes.view().overlay(0, &mut copy);
-        Ok(Payload::checksummed(0, copy.freeze().slice(..stored_bytes.max(written_end as usize))))
+        Ok(Payload::checksummed(0, copy.freeze_lendable().slice(..stored_bytes.max(written_end as usize))))
     }
 
     /// Replaces a frozen chunk with a copy that has a hole punched by `patch`. The owner must be drained.
@@ -46,8 +49,11 @@ impl Core {
             let hole = start..start + patch.length;
             let (mut copy, stored_bytes) = self.read_frozen(frozen, patch.keep, &[hole])?;
             copy[start as usize..][..patch.length as usize].fill(0);
-            let payload = Payload::checksummed(0, copy.freeze().slice(..stored_bytes));
-            self.place_new_chunk(inode, epoch, index, payload, &sends)
+            let payload = Payload::checksummed(0, copy.freeze_lendable().slice(..stored_bytes));
+            match self.copy_beside(inode, epoch, frozen, &payload, &sends)? {
+                Some(placed) => Ok(placed),
+                None => self.place_new_chunk(inode, epoch, index, payload, &sends),
+            }
         })?;
         if patch.length == 0 {
             // The copy ends where the hole begins. It gets its length back before any reader can find it.
@@ -63,6 +69,33 @@ impl Core {
             self.advance(inode, state, index);
         }
         Ok(())
+    }
+
+    /// Stores a copy on its original's chain, if a later doubt on that chain would have to cover it. Returns `None` if the
+    /// copy may go anywhere, or must, because that chain is full.
+    pub(super) fn copy_beside(
+        &self,
+        inode: &Inode,
+        epoch: Epoch,
+        frozen: StoredChunk,
+        payload: &Payload,
+        sends: &Sends,
+    ) -> Result<Option<Placed>> {
+        let (chain, index) = (frozen.chain, frozen.id.index);
+        if !self.io.chunks.may_come_into_doubt(chain) || sends.losers_of(index).contains(&chain) {
+            return Ok(None);
+        }
+        let place = Place { generation: epoch.0, chain };
+        let operation =
+            Operation::Patch { patch: Patch::replace(payload.bytes().len() as u32), create: true };
+        let outcome = self.io.interruptibly_unless(&|| sends.cancelled.load(Relaxed), |deadline| {
+            self.io.chunks.write(chain, place.chunk(inode.id, index), epoch, operation, payload, deadline)
+        });
+        match outcome {
+            Ok(_) => Ok(Some(Placed { run: Run::single(index, place), losers: Vec::new() })),
+            Err(error) if error.is_refusal(&Refusal::NoSpace) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// Creates a chunk of the epoch's generation, on whichever chain takes it first.

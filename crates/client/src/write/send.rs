@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use catena_types::{Buffer, CHUNK_BYTES, Moment, Patch, Payload};
+use catena_types::{Buffer, CHUNK_BYTES, Lendable, Moment, Patch, Payload};
 use catena_wire::{Bulk, Processor};
 
 use super::behind::WriteBehind;
@@ -204,8 +204,13 @@ impl Core {
         };
         if chunk.is_frozen() {
             let copy = self.merge_with_stored(&send, chunk);
+            let beside = |copy| self.copy_beside(&send.inode, send.epoch, chunk, copy, &send.sends);
+            let placed = copy.as_ref().map_or(Ok(None), beside);
             leave_chain();
-            return self.send_new_chunk(&send, copy);
+            return match placed {
+                Ok(None) => self.send_new_chunk(&send, copy),
+                outcome => self.finish(&send, outcome),
+            };
         }
         let outcome = self.overwrite_or_move(&send, chunk);
         leave_chain();
@@ -247,7 +252,7 @@ impl Core {
             outcome => outcome?,
         };
         send.bytes.view().overlay(offset, &mut merged);
-        overwrite(Payload::checksummed(offset, merged.freeze()))
+        overwrite(Payload::checksummed(offset, merged.freeze_lendable()))
     }
 
     /// `outcome` says where the chunk went, if it is a new one.

@@ -221,6 +221,10 @@ impl Planner {
     pub(super) fn record_rollbacks(&mut self, next: &ChainRecord, batch: &mut Batch) -> ChainVersion {
         let (resumptions, at) = (std::mem::take(&mut self.resumptions), next.version.next_rollback());
         let (is_announced, stored) = (self.announcing.remove(&next.id), self.rollbacks.get(&next.id));
+        // A copy that returns may still prove the operator wrong. Clients must know that this can happen.
+        let is_first_vouched_for = resumptions.iter().any(|it| matches!(it, Resumption::VouchedFor(_)))
+            && next.version.last_rollback().is_none()
+            && self.upgrade.level.allows(Feature::MarkedAnnouncements);
         let mut is_rolled_back = is_announced && stored.is_some_and(|it| !it.is_empty());
         if self.upgrade.level.allows(Feature::Doubts) && (stored.is_some() || !resumptions.is_empty()) {
             let mut rollbacks = stored.cloned().unwrap_or_default();
@@ -234,7 +238,7 @@ impl Planner {
         }
         if is_rolled_back && !Bug::RollbackUnannounced.is_on() {
             at
-        } else if is_announced {
+        } else if is_announced || is_first_vouched_for {
             next.version.next_announcement()
         } else {
             self.version_after(next)
