@@ -10,6 +10,6 @@ By reading, a rebooted server can take longer to open its indexes than the ten m
 **Cause.** These bounds are constants, whatever the cluster's size: a repair's bytes in flight (`storage/src/target/mod.rs`), the 32 chains that a job handles at once (`meta/src/worker.rs`) and the collector's deletes (`meta/src/collector.rs`).
 A server opens all its indexes at once (`storage/src/bays.rs`).
 
-**Fix.** None has been built. Derive each bound from the limit that it must keep.
+**Fix.** Only a shared log is spared so far: [its dead appender costs one fence](../dead-appenders.md). Derive each bound from the limit that it must keep.
 
 **Test.** None, because it needs many full drives and an idle machine.

@@ -2,7 +2,9 @@
 
 import mmap
 import os
+import signal
 import time
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -37,6 +39,40 @@ def test_an_overwrite_that_outlives_its_host_changes_the_files_times(lab: Lab) -
     is_changed, after = in_thread(lambda: read_file(there) != old).result(), there.stat()
     has_new_times = after.st_mtime_ns != before.st_mtime_ns and after.st_ctime_ns != before.st_ctime_ns
     expect(has_new_times or not is_changed, "the bytes have changed, and the times have not")
+
+
+def test_an_overwrite_that_outlasts_its_lease_changes_the_files_times(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("table")
+    write_file(here, bytes(2 * CHUNK))
+    ours, theirs = (os.open(path, os.O_WRONLY) for path in (here, there))
+    # A lease that is idle for a second ends, and the write then waits for meta before it sends its bytes.
+    for _ in range(10):
+        new = os.urandom(64)
+        for file in [theirs, ours] * 4:
+            os.pwrite(file, b"turn", 0)
+        lab.signal(signal.SIGSTOP, *lab.servers())
+        write = in_thread(os.pwrite, ours, new, 0).settle(0.1)
+        lab.do("cut", "mount-0", "--from", "meta-0")
+        lab.signal(signal.SIGCONT, *lab.servers())
+        if in_thread(read_file, there, 0, len(new)).result() == new and not write.has_ended():
+            before = in_thread(settled_status, there).result()
+            lab.do("heal", "mount-0")
+            break
+        lab.do("heal", "mount-0")
+        write.outcome()
+    else:
+        raise AssertionError("no overwrite lands while its host is cut off from meta")
+    expect((outcome := write.outcome(60)) == len(new), f"the write gives {outcome!r}")
+    for after in here.stat(), there.stat():
+        is_newer = after.st_mtime_ns > before.st_mtime_ns and after.st_ctime_ns > before.st_ctime_ns
+        expect(is_newer, "the write has returned, and the times are the old ones")
+
+
+def settled_status(path: Path) -> os.stat_result:
+    """Setting the modification time takes every host's lease on the file."""
+    os.utime(path, (1, 1))
+    return path.stat()
 
 
 def test_the_times_of_a_shared_file_stand_still_while_nobody_writes_it(lab: Lab) -> None:

@@ -421,7 +421,7 @@ impl Core {
     }
 
     /// Makes the call, and adopts its reply. Also returns false if this client has published writes that the reply may lack.
-    fn change_at_meta(
+    pub(crate) fn change_at_meta(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,

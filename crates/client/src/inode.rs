@@ -184,6 +184,9 @@ pub(crate) struct SharedUse {
     /// The session has expired under this mode, and other writers' may have too. Their late writes could replace the next
     /// one, so that asks meta first, which answers once they are back or have lost their leases.
     pub must_reserve: bool,
+    /// In this epoch meta has granted a reservation, and so knows that this client may write in place. Without that, it would
+    /// fence only the file's end if this host were lost.
+    pub reserved_in: Option<Epoch>,
     /// A write failed, and may still land.
     pub in_doubt: bool,
     /// Present from the first range lease on.

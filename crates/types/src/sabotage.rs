@@ -14,7 +14,7 @@ macro_rules! bugs {
 
         impl Bug {
     /// Those that a test of the planner or of a volume plants for itself.
-    pub const FOR_MODEL_TESTS: &[Self] = &[Self::SilentChainTakenForStopped, Self::LastPromisesNotAwaited, Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
+    pub const FOR_MODEL_TESTS: &[Self] = &[Self::SharedLocksOvertake, Self::SharedLocksPauseForEver, Self::SilentChainTakenForStopped, Self::LastPromisesNotAwaited, Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
 
             pub const ALL: &[Self] = &[$(Self::$name,)*];
         }
@@ -192,6 +192,12 @@ bugs! {
     ReadIgnoresRangeLeases,
     /// Meta leases a hole that one of its own jobs is filling.
     LeasedWhileCreated,
+    /// Meta fences only the end of a file whose lost writer was allowed to write in place.
+    OverwriterTakenForAppender,
+    /// Shared locks are granted although an exclusive one is waiting.
+    SharedLocksOvertake,
+    /// Shared locks wait for as long as an exclusive one does, although its holders may be waiting for them.
+    SharedLocksPauseForEver,
     /// Meta promises room again as soon as it has been written, before the drives have been measured anew.
     SpentRoomForgotten,
     /// The manager offers every volume all the room.
@@ -352,6 +358,7 @@ impl Bug {
         Self::SizeIgnoresRangeLeases,
         Self::ReadIgnoresRangeLeases,
         Self::LeasedWhileCreated,
+        Self::OverwriterTakenForAppender,
     ];
 }
 

@@ -32,7 +32,7 @@ impl Cluster {
         (output.status.success(), findings.collect())
     }
 
-    fn chunk_client(&self) -> ChunkClient {
+    pub fn chunk_client(&self) -> ChunkClient {
         let chunks = ChunkClient::new(&self.endpoint(Role::Admin).unwrap(), &self.plan().managers());
         chunks.wait_for_table(Deadline::within(TIMEOUT)).unwrap();
         chunks

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use catena_chunk_client::Deadline;
 use catena_client::{
     AttributeChanges, Client, Creator, Handle, KernelOffset, OpenOptions, ROOT, RenameMode, Result,
     WriteKind, WriteOptions,
 };
 use catena_lab::Kind;
+use catena_types::{ChainId, ChunkId};
 
 use crate::cluster::{CHUNK, Cluster, File, MIB, WRITE, assert_same, errno, load, pattern, store};
 
@@ -288,4 +290,37 @@ fn a_sync_of_all_files_drops_pages_only_once_a_read_has_given_some() {
         client.sync_all().unwrap();
         assert!(!lease.holds(), "the pages were not dropped");
     }
+}
+
+/// The overwrite lies in a chunk that exists, so only the rule for a first write in place makes its client tell meta.
+#[test]
+fn a_dead_appender_has_one_chain_fenced_and_a_dead_overwriter_all() {
+    let cluster = Cluster::up();
+    let ([dying, other], chunks) = (cluster.clients(), cluster.chunk_client());
+    let logs = ["appended", "overwritten"].map(|name| {
+        let file = File::open(&other, name);
+        (0..6).for_each(|index| file.write(index * CHUNK, b"x"));
+        let inode = file.inode;
+        file.close();
+        (inode, open_to_append(&other, name), open_to_append(&dying, name))
+    });
+    logs.iter().for_each(|log| _ = dying.append(log.2, b"first").unwrap());
+    dying.write(logs[1].2, 0, b"y").unwrap();
+    drop(dying);
+    // An overwrite that grows the file needs the dead host's lease.
+    logs.iter().for_each(|log| other.write(log.1, 5 * CHUNK as u64 + 1, b"first, second").unwrap());
+
+    let deadline = || Deadline::within(Duration::from_secs(90));
+    chunks.wait_for_table(deadline()).unwrap();
+    let list = |chain| chunks.list(ChainId(chain), None, 1000, deadline()).unwrap();
+    let stored = Vec::from_iter((0..chunks.chain_count()).map(list));
+    let [appended, overwritten] = logs.map(|(inode, ..)| {
+        let chains_with = |is_fence| {
+            let is_meant = |chunk: &ChunkId| chunk.inode == inode && chunk.is_fence() == is_fence;
+            stored.iter().filter(|chain| chain.iter().any(is_meant)).count()
+        };
+        (chains_with(true), chains_with(false))
+    });
+    assert!(appended.0 <= 1 && appended.1 > 1, "{appended:?} chains have fences, and chunks");
+    assert!(overwritten.0 > 1, "{overwritten:?} chains have fences, and chunks");
 }

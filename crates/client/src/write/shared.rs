@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use catena_os::thread;
-use catena_types::{Buffer, Epoch, FilePart, Moment, Patch, Payload, Refusal};
+use catena_types::{Buffer, Epoch, FilePart, Lendable, Moment, Patch, Payload, Refusal};
 use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Release, Reply};
 
 use crate::chunk_io::StoredChunk;
@@ -41,11 +41,20 @@ impl Core {
         bytes: &[u8],
         progress: &mut Progress,
     ) -> Result<()> {
+        let mode = state.mode;
         fencing_failure(inode, state, |state, epoch| {
             let range = offset..offset + bytes.len() as u64;
             let extends = reserve(inode, state, epoch, &range, self.is_room_short())?;
             self.write_through(inode, state, (epoch, extends), offset, bytes, progress)
-        })
+        })?;
+        if state.mode != mode {
+            // The lease was lost after the bytes had landed. Other hosts may have cached the times since, so `FinishWrite`
+            // has left them. This call recalls those leases, which it could not do while the write pinned the mode.
+            let changes = meta::AttributeChanges { modified: Some(meta::SetTime::Now), ..Default::default() };
+            interrupt::shielded(|| self.change_at_meta(inode, state, changes, |_| Ok(())))
+                .map_err(Error::after_partial_change)?;
+        }
+        Ok(())
     }
 
     fn write_through(
@@ -120,7 +129,7 @@ impl Core {
         chunk: StoredChunk,
         bytes: &[u8],
     ) -> Result<()> {
-        let payload = Payload::checksummed(piece.offset, Buffer::copy_of(bytes).freeze());
+        let payload = Payload::checksummed(piece.offset, Buffer::copy_of(bytes).freeze_lendable());
         let patch = Patch::overwrite(piece.offset, piece.length);
         self.patch_under_lease(inode, epoch, chunk, patch, &payload)
     }
@@ -224,7 +233,8 @@ fn reserve(
     }
     let (size, chunks_end) = (state.attributes.size, range.end.next_multiple_of(CHUNK));
     let is_admitted = chunks_end <= size || state.shared.overwritable == Some((epoch, chunks_end));
-    let must_reserve = (state.shared.must_reserve || needs_room) && !range.is_empty();
+    let is_first = state.shared.reserved_in != Some(epoch);
+    let must_reserve = (is_first || state.shared.must_reserve || needs_room) && !range.is_empty();
     if is_admitted && !must_reserve && range.end <= size && !touches_hole(&state.layout, range) {
         return Ok(false);
     }
@@ -238,6 +248,7 @@ fn reserve(
     }
     // The session may have expired again since meta answered.
     state.shared.must_reserve &= floor != inode.session.floor();
+    state.shared.reserved_in = Some(epoch);
     state.layout.overlay(&reserved.bound);
     state.attributes.size = state.attributes.size.max(reserved.size);
     if !reserved.extends && chunks_end > state.attributes.size {

@@ -6,6 +6,8 @@
 //!
 //! Deadlocks are found among the calls that are parked here. Each waiter calls again every second, so a new leader
 //! needs no state for that, and a process that has stopped waiting is never taken for a waiter.
+//!
+//! Waiters are served in the order of their calls, and [shared locks pause](super::lock_turns) for an exclusive one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -40,7 +42,7 @@ impl HeldLock {
         self.lock.first <= other.lock.last && other.lock.first <= self.lock.last
     }
 
-    fn blocks(&self, wanted: &Self) -> bool {
+    pub(super) fn blocks(&self, wanted: &Self) -> bool {
         let kinds = [self.lock.kind, wanted.lock.kind];
         self.lock.flock == wanted.lock.flock
             && !self.same_holder(wanted)
@@ -92,7 +94,22 @@ impl Volume {
                 let unlock = HeldLock { client, lock: Lock { kind: LockKind::Unlock, ..lock } };
                 self.set_locks(inode, with_lock(self.tree.locks(inode), unlock));
             }
+            if wait {
+                self.lock_turns.record_wait(
+                    inode,
+                    wanted,
+                    (blocker, self.tree.locks(inode)),
+                    self.now.moment,
+                );
+            }
             return Err(if may_wait { AttemptError::Wait(inode) } else { Error::WouldBlock.into() });
+        }
+        if wait && self.lock_turns.must_pause(inode, &wanted, self.tree.locks(inode), self.now.moment) {
+            return Err(if waited < LOCK_WAIT {
+                AttemptError::Wait(inode)
+            } else {
+                Error::WouldBlock.into()
+            });
         }
         if wait && self.joins_silent_users(inode, wanted)? {
             return Err(if waited < LOCK_WAIT { self.wait_for_time() } else { Error::WouldBlock.into() });
@@ -108,6 +125,7 @@ impl Volume {
         }
         if lock.kind == LockKind::Write {
             self.unspoil_if_unused(inode);
+            self.lock_turns.record_grant(inode, &wanted);
         }
         self.set_locks(inode, locks);
         Ok(())

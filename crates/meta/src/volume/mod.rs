@@ -24,7 +24,8 @@
 //! | Clients | `sessions`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
-//! | Names and attributes | `namespace`, `attributes`, `locks` | only the tree |
+//! | Names and attributes | `namespace`, `attributes` | only the tree |
+//! | Advisory locks | `locks`, `lock_turns` | `LockTurns` |
 //! | Writing files | `writing`, `range_leases`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
@@ -49,6 +50,7 @@ mod inspections;
 mod jobs;
 mod journal;
 mod leases;
+mod lock_turns;
 mod locked_mappings;
 mod locks;
 mod long_writes;
@@ -219,6 +221,7 @@ pub struct Volume {
     waiters: Waiters,
     leases: Leases,
     contention: Contention,
+    lock_turns: lock_turns::LockTurns,
     followers: BTreeMap<InodeId, followers::Followers>,
     growths: BTreeMap<InodeId, followers::Growth>,
     executions: BTreeMap<InodeId, executions::Execution>,
@@ -226,6 +229,8 @@ pub struct Volume {
     shared: BTreeMap<InodeId, Moment>,
     /// For those that are in use beside an expired writer: when that writer loses its lease.
     unshare_at: BTreeMap<InodeId, Moment>,
+    /// The shared write epochs that this leader has begun, and in which no writer has been allowed anything but appends.
+    appending_epochs: BTreeMap<InodeId, Epoch>,
     range_recalls: RangeRecalls,
     slice_times: BTreeMap<InodeId, slice_times::SliceTimes>,
     backlogs: Backlogs,
@@ -271,11 +276,13 @@ impl Volume {
             waiters: Waiters::default(),
             leases: Leases::default(),
             contention: Contention::default(),
+            lock_turns: Default::default(),
             followers: BTreeMap::new(),
             growths: BTreeMap::new(),
             executions: BTreeMap::new(),
             shared: BTreeMap::new(),
             unshare_at: BTreeMap::new(),
+            appending_epochs: BTreeMap::new(),
             range_recalls: RangeRecalls::default(),
             slice_times: BTreeMap::new(),
             backlogs: Backlogs::default(),
@@ -399,6 +406,7 @@ impl Volume {
         self.tick_sessions();
         self.apply_session_limits();
         self.contention.forget_old(now.moment);
+        self.lock_turns.forget_old(now.moment);
         self.tick_backlogs();
         self.tick_followers();
         self.unshare_uncontended();
@@ -512,6 +520,9 @@ impl Volume {
         let creators = self.record_history_before(&change);
         if matches!(change, Change::Layout { .. }) {
             self.last_layout_sent.take();
+        }
+        if let Change::WriteEpoch { inode, write_epoch: None } = change {
+            self.appending_epochs.remove(&inode);
         }
         let resized = match change {
             Change::Inode { inode, .. } | Change::Layout { inode, .. } => Some(inode),

@@ -66,6 +66,7 @@ impl Volume {
         self.tree.file(inode)?;
         self.contention.record_shared_use(inode, client, self.now.moment);
         self.check_shared_writer(client, inode, epoch)?;
+        self.expect_writes_in_place(inode);
         self.recall_ranges(inode, needed.clone())?;
         // That may have taken an expired writer's lease.
         self.check_shared_writer(client, inode, epoch)?;

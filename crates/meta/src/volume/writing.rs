@@ -10,14 +10,18 @@
 //! that is lost. No new write epoch begins until a repair has fenced the chains and cleared those bytes. If a lost
 //! block keeps it from clearing them, the file may have an owner who cannot grow it, and each later writer tries again.
 //!
+//! A shared writer asks for a reservation before its first write in place. Until one has got it, only appends can be in flight, and they
+//! lie past the size. A lost writer then leaves just a dirty tail. That knowledge is not stored: a new leader assumes the worst.
+//!
 //! A frozen chunk is never patched. An owner replaces it with a copy, and so does a repair. A shared write epoch has no
 //! frozen chunk from the end of the file on, and a shared writer that meets one elsewhere must become the owner.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use catena_types::sabotage::Bug;
 use catena_types::{
-    CHUNK_BYTES, ChainId, ClientId, Epoch, InodeId, Layout, MAX_FILE_BYTES, Moment, Place, Run,
+    CHUNK_BYTES, ChainId, ClientId, Epoch, Feature, InodeId, Layout, MAX_FILE_BYTES, Moment, Place, Run,
 };
 use catena_wire::meta::{
     AfterCommit, Commit, Error, LeaseMode, MAX_RESERVE_BYTES, Reply, Reserved, Unsynced,
@@ -80,9 +84,19 @@ impl Volume {
         }
     }
 
+    /// For a writer whose writes may yet land.
     pub(super) fn suspect(&mut self, inode: InodeId) {
-        self.add_taint(inode, Taint::Suspect);
+        let has_only_appends = (self.tree.write_epochs.get(&inode))
+            .is_some_and(|write_epoch| self.appending_epochs.get(&inode) == Some(&write_epoch.epoch));
+        self.add_taint(inode, if has_only_appends { Taint::DirtyTail } else { Taint::Suspect });
         self.cleanup.request_sweep(inode);
+    }
+
+    /// For a shared writer that may go on to patch any of the file's chunks without asking again.
+    pub(super) fn expect_writes_in_place(&mut self, inode: InodeId) {
+        if !Bug::OverwriterTakenForAppender.is_on() {
+            self.appending_epochs.remove(&inode);
+        }
     }
 
     /// Succeeds once no write that may still land can overtake a later call. The fence itself need not be in place,
@@ -133,6 +147,9 @@ impl Volume {
         }
         let epoch = self.next_epoch();
         self.set_write_epoch(inode, WriteEpoch { epoch, ..WriteEpoch::default() });
+        if self.tree.format_level.allows(Feature::AnnouncedOverwrites) {
+            self.appending_epochs.insert(inode, epoch);
+        }
         Ok(epoch)
     }
 
@@ -420,6 +437,7 @@ impl Volume {
             });
         }
         self.room.spend(bytes.end - bytes.start);
+        self.expect_writes_in_place(inode);
         Ok(extends)
     }
 

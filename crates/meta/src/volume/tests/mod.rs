@@ -10,6 +10,7 @@ mod followers;
 mod frozen_chunks;
 mod late_changes;
 mod leases;
+mod lock_turns;
 mod namespace;
 mod proposals;
 mod quota;

@@ -478,3 +478,32 @@ fn a_stat_waits_while_a_failed_write_may_still_be_published_by_the_next() {
     rig.call(A, Operation::FinishWrite { inode, reserved: Some(next.clone()) }).unwrap();
     assert_eq!(info(rig.answer(stat).unwrap()).attributes.size, next.end);
 }
+
+#[test]
+fn a_dead_sharer_costs_one_fence_only_if_it_is_known_to_have_only_appended() {
+    for doubt in ["none", "overwrite", "old clients", "failover"] {
+        let mut rig = Rig::new();
+        if doubt != "old clients" {
+            rig.volume.raise_format_level(FormatLevel::NEWEST);
+        }
+        let inode = rig.make_written("log", 5 * CHUNK + 10);
+        rig.call(B, Operation::SetAppender { inode, is_appender: true }).unwrap();
+        let epoch = mode(&rig.info(A, acquire(inode, Want::Write))).epoch().unwrap();
+        if doubt == "overwrite" {
+            rig.call(A, Operation::Reserve { inode, epoch, bytes: 0..1 }).unwrap();
+        } else if doubt == "failover" {
+            rig.fail_over();
+            [B, C].into_iter().for_each(|client| _ = rig.rejoin(client, vec![]));
+        }
+        rig.peer(A).behaviour = Behaviour::Silent;
+        rig.pass(LEASE_EXPIRES_AFTER + TICK);
+        let writer = rig.send(B, acquire(inode, Want::Write));
+        rig.pass(4 * TICK);
+        let job = &rig.jobs[0];
+        let Work::Repair { fence, trim: Some((5, _, 10)) } = &job.work else { panic!("{doubt}: {job:?}") };
+        let expected = if doubt == "none" { (1, false) } else { (3, true) };
+        assert_eq!((fence.len(), job.blocks_readers), expected, "{doubt}");
+        rig.finish(Ok(Layout::default()));
+        assert!(rig.wait(writer, 2 * TICK).unwrap().is_ok(), "{doubt}");
+    }
+}

@@ -38,6 +38,8 @@ struct Known {
     /// What the first look under a `Cached` lease found.
     cached: Option<Contents>,
     given_up: LeaseMode,
+    /// The mode under which it last got a reservation.
+    reserved_under: LeaseMode,
     recalled: bool,
 }
 
@@ -102,6 +104,8 @@ pub struct Client {
     /// The number of the world's current step.
     pub step: u64,
     was_expired: bool,
+    /// It asks before its first write in place, as it must from [`catena_types::Feature::AnnouncedOverwrites`] on.
+    pub announces_overwrites: bool,
     /// The snapshots that it has asked for, and not yet deleted.
     snapshots: Vec<String>,
     pub outbox: Vec<Event>,
@@ -138,6 +142,7 @@ impl Client {
             looks: Vec::new(),
             step: 0,
             was_expired: false,
+            announces_overwrites: false,
             snapshots: Vec::new(),
             outbox: Vec::new(),
         }
@@ -146,6 +151,10 @@ impl Client {
     /// See [`Self::start`] for the actions.
     pub fn prefer_slices(&mut self) {
         self.weights = [4, 1, 0, 16, 0, 0, 1, 8, 8];
+    }
+
+    pub fn prefer_appends(&mut self) {
+        self.weights = [2, 0, 1, 12, 3, 0, 1, 8, 8];
     }
 
     pub fn is_at_rest(&self) -> bool {
@@ -320,9 +329,10 @@ impl Client {
         let known = &self.known[&inode];
         let is_frozen =
             known.layout.place(bytes.start / CHUNK).is_some_and(|it| it.generation < known.frozen_below);
+        let is_first = self.announces_overwrites && known.reserved_under != known.mode;
         match known.mode {
             LeaseMode::SharedWrite(_) if is_frozen => self.call(vec![], acquire(inode, Want::Own)),
-            LeaseMode::SharedWrite(epoch) if !bound || bytes.end > known.size => {
+            LeaseMode::SharedWrite(epoch) if is_first || !bound || bytes.end > known.size => {
                 self.writing = Some(writing);
                 self.call(vec![], Operation::Reserve { inode, epoch, bytes });
             }
@@ -720,6 +730,7 @@ impl Client {
         match (operation, response) {
             (Operation::Reserve { bytes, .. }, Ok(Reply::Reserved(reserved))) => {
                 let writing = Writing { extends: reserved.extends, ..self.writing.take().unwrap() };
+                self.known.get_mut(&writing.inode).unwrap().reserved_under = writing.mode;
                 self.patch(
                     writing,
                     Some(

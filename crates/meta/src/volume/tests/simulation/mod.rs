@@ -62,6 +62,8 @@ enum Extra {
     Doubts,
     /// The clients mostly write and read, and truncate nothing.
     Slices,
+    /// The clients mostly append, write and read, and often restart in a write. At the newest format level.
+    Appenders,
 }
 
 struct World {
@@ -125,6 +127,9 @@ impl World {
         match self.random.random_range(0..100) {
             _ if self.fault(700) => self.fail_over(),
             _ if self.extra == Extra::Restarts && self.fault(150) => self.restart(client),
+            _ if self.extra == Extra::Appenders && self.clients[client].is_writing() && self.fault(30) => {
+                self.restart(client)
+            }
             _ if self.extra == Extra::Descriptors && self.fault(1000) => self.restart(client),
             _ if self.extra == Extra::Descriptors && self.is_awake(client) && self.fault(15) => {
                 self.clients[client].use_descriptors(self.now.moment);
@@ -236,7 +241,7 @@ impl World {
                 self.clients[client].receive(request, response, self.now.moment);
             }
             Event::Write(client, write) => {
-                let landed = self.chains.write(&write);
+                let landed = self.write(&write);
                 self.clients[client].written(landed);
             }
             Event::CopyOnWrite(client, frozen, write) => {
@@ -248,9 +253,10 @@ impl World {
                 self.events.push(Event::LateWrite(write));
             }
             Event::AppendWrite(client, ordered_by, write) => {
-                self.clients[client].append_written(ordered_by, self.chains.write(&write))
+                let landed = self.write(&write);
+                self.clients[client].append_written(ordered_by, landed)
             }
-            Event::LateWrite(write) => _ = self.chains.write(&write),
+            Event::LateWrite(write) => _ = self.write(&write),
             Event::WriteLeased(client, write) => {
                 let landed = self.chains.write(&write);
                 self.clients[client].leased_chunk_written(&write, landed);
@@ -268,10 +274,22 @@ impl World {
         }
     }
 
-    fn ask(&mut self, client: Option<usize>, request: Request) {
-        if matches!(self.extra, Extra::Snapshots | Extra::Doubts)
+    /// Returns whether a client's write has landed. None may reach a chunk of the file once its write epoch has ended.
+    fn write(&mut self, write: &ChunkWrite) -> bool {
+        let (has_landed, tree) = (self.chains.write(write), self.standby.tree());
+        let bound = tree.inodes.get(&write.inode).and_then(|file| file.layout.place(write.offset / CHUNK));
+        let is_late = tree.write_epochs.get(&write.inode).is_none_or(|it| it.epoch != write.epoch);
+        assert!(!(has_landed && is_late && bound == Some(write.place)), "{write:?} was not fenced");
+        has_landed
+    }
+
+    fn is_finalised(&self) -> bool {
+        matches!(self.extra, Extra::Snapshots | Extra::Doubts | Extra::Appenders)
             || self.extra == Extra::Descriptors && self.clients.len() != 3
-        {
+    }
+
+    fn ask(&mut self, client: Option<usize>, request: Request) {
+        if self.is_finalised() {
             self.volume.raise_format_level(FormatLevel::NEWEST);
         }
         self.note_lost_writers();
@@ -366,7 +384,11 @@ fn run(seed: u64, extra: Extra) {
     let mut world = World::new(seed, extra);
     if extra == Extra::Slices {
         world.clients.iter_mut().for_each(Client::prefer_slices);
+    } else if extra == Extra::Appenders {
+        world.clients.iter_mut().for_each(Client::prefer_appends);
     }
+    let is_finalised = world.is_finalised();
+    world.clients.iter_mut().for_each(|client| client.announces_overwrites = is_finalised);
     (0..FAULTY_STEPS).for_each(|_| world.step());
     world.faulty = false;
     for _ in 0..MAX_CALM_STEPS {
@@ -414,6 +436,11 @@ fn no_answer_misses_a_write_under_a_range_lease() {
     run_seeds(100, Extra::Slices);
 }
 
+#[test]
+fn no_late_write_lands_when_only_the_end_of_a_log_is_fenced() {
+    run_seeds(200, Extra::Appenders);
+}
+
 fn run_seeds(default_count: u64, extra: Extra) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds: Vec<_> =
@@ -429,7 +456,11 @@ fn run_seeds(default_count: u64, extra: Extra) {
 #[test]
 fn some_seed_catches_each_planted_bug() {
     use catena_types::sabotage::Bug;
-    let extra_for = |bug| if bug == Bug::ReadIgnoresRangeLeases { Extra::Slices } else { Extra::Nothing };
+    let extra_for = |bug| match bug {
+        Bug::ReadIgnoresRangeLeases => Extra::Slices,
+        Bug::OverwriterTakenForAppender => Extra::Appenders,
+        _ => Extra::Nothing,
+    };
     let usual = Bug::FOR_META_SIMULATION.iter().map(|&bug| (bug, extra_for(bug)));
     for (bug, extra) in usual.chain(Bug::FOR_DOUBTS.iter().map(|&bug| (bug, Extra::Doubts))) {
         let search = move || {

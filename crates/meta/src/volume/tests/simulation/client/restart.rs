@@ -20,6 +20,7 @@ impl Client {
             known,
             log: self.log,
             weights: self.weights,
+            announces_overwrites: self.announces_overwrites,
             // Appended records are told apart by it.
             sequence: self.sequence,
             step: self.step,
