@@ -10,12 +10,13 @@ A job cannot open that again. After a host's death, RocksDB likewise never resta
 **Cause.** A log has the rules of a checkpoint, for which any lost write must stop both the writer and the rename.
 
 **Fix.** Once a write or a sync through a descriptor has reported a lost lease, appends through it go on. They replace nothing. Its syncs and its `close` still fail, so a checkpoint cannot pass for complete.
+The same holds after any other loss of nothing but appends, and across a remount. See [logs that go on](../logs-that-go-on.md).
 
 **Cost.** A program that ignores the error gets a file that lacks bytes in the middle, rather than at the end.
 
 **Still open.** A log that was opened without `O_APPEND`, as by the shell's `>`, still fails. Its next write would leave zeros, or replace another host's bytes. Synchronous appends and those of over 16 MiB fail too.
-Appends that have resumed fail again, for good, after a remount or a crash of the serving process. By reading, the saved error (`SavedError`) no longer says that it was a lost lease.
+So do the appends of the Python package, whose program can open the file again.
 RocksDB still needs `sync FILE` after a host's death, since its rename looks like that of a checkpoint.
 
 **Test.** `test_a_log_can_be_appended_to_again_after_its_loss_has_been_reported`, and `test_a_log_without_o_append_can_be_written_again`, which is expected to fail, in `testing/regressions/test_unsaved_writes.py`.
-`test_a_resumed_log_can_be_appended_to_after_a_remount` in `testing/regressions/test_resumed_logs.py` is expected to fail too.
+`test_a_resumed_log_can_be_appended_to_after_a_remount` and `test_a_log_outlives_a_crash_that_stops_a_checkpoint` in `testing/regressions/test_resumed_logs.py`.

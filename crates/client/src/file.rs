@@ -53,7 +53,7 @@ impl Client {
         creator: Creator,
         options: OpenOptions,
     ) -> Result<(Attributes, Handle)> {
-        let unsynced = unsynced_by(options.sync);
+        let unsynced = unsynced_by(options.sync, options.append);
         let new = NewInode { wants_ownership: options.write, unsynced, ..creator.new_inode(Kind::File) };
         let (inode, attributes) = self.core.create(parent, name, new)?;
         if let Some(owner) = inode.state.lock().owner.as_mut().filter(|_| !options.sync) {

@@ -8,9 +8,12 @@
 //!   error, through any handle. Only two calls clear it: a sync, which reports it, and a truncation to zero, which
 //!   makes it irrelevant. A close cannot clear it: the kernel also closes descriptors at `exec` and at exit, where the
 //!   result reaches nobody.
+//!
+//! A job cannot open its log again, so there is one exception. After a *passing* failure, which is a lost lease or the loss of
+//! nothing but appends, a handle's appends go on once it has reported the error.
 
 use catena_types::Moment;
-use catena_wire::meta;
+use catena_wire::meta::{self, Unsynced};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -24,6 +27,20 @@ pub(crate) struct FileErrors {
     unreported: Option<Error>,
     /// When writes were last dropped. A predecessor's count as dropped at the takeover.
     dropped_at: Option<Moment>,
+    /// What has been buffered since the file last had no unsynced write.
+    at_risk: Option<Unsynced>,
+    /// What `unreported` stands for.
+    has_lost_only_appends: bool,
+    is_latest_passing: bool,
+}
+
+/// What makes a file's errors, and its unsynced writes, those of a log. It is part of the [recovery records](crate::recovery), so
+/// its fields cannot change. The default is safe for any file.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogFacts {
+    may_lose_only_appends: bool,
+    has_lost_only_appends: bool,
+    is_latest_passing: bool,
 }
 
 /// How many errors an inode has had. It is part of the [recovery records](crate::recovery), so its fields cannot change.
@@ -38,8 +55,33 @@ pub(crate) struct ErrorCounts {
 }
 
 impl FileErrors {
-    pub fn from_parts(counts: ErrorCounts, latest: Option<Error>, unreported: Option<Error>) -> Self {
-        Self { counts, latest, dropped_at: unreported.is_some().then(Moment::now), unreported }
+    pub fn from_parts(counts: ErrorCounts, [latest, unreported]: [Option<Error>; 2], log: LogFacts) -> Self {
+        Self {
+            counts,
+            latest,
+            dropped_at: unreported.is_some().then(Moment::now),
+            unreported,
+            at_risk: log.may_lose_only_appends.then_some(Unsynced::Appends),
+            has_lost_only_appends: log.has_lost_only_appends,
+            is_latest_passing: log.is_latest_passing,
+        }
+    }
+
+    pub fn log_facts(&self) -> LogFacts {
+        LogFacts {
+            may_lose_only_appends: self.at_risk == Some(Unsynced::Appends),
+            has_lost_only_appends: self.has_lost_only_appends,
+            is_latest_passing: self.is_latest_passing,
+        }
+    }
+
+    /// Call before such a write can be dropped. A loss that nothing has announced counts as one of any write.
+    pub fn record_at_risk(&mut self, unsynced: Unsynced) {
+        self.at_risk = self.at_risk.max(Some(unsynced));
+    }
+
+    pub fn record_nothing_at_risk(&mut self) {
+        self.at_risk = None;
     }
 
     pub fn dropped_at(&self) -> Option<Moment> {
@@ -61,21 +103,25 @@ impl FileErrors {
     /// Makes the open handles fail with `error`.
     pub fn fail(&mut self, error: Error) {
         self.counts.failures += 1;
-        self.latest = Some(error);
+        (self.latest, self.is_latest_passing) = (Some(error), false);
     }
 
     /// The file, or a lock on it, has gone to another host.
     pub fn lose(&mut self) {
         self.counts.losses += 1;
         self.fail(meta::Error::Revoked.into());
+        self.is_latest_passing = true;
     }
 
-    pub fn is_latest_a_loss(&self) -> bool {
-        self.latest.as_ref().is_some_and(|error| error.is(meta::Error::Revoked))
+    pub fn is_latest_passing(&self) -> bool {
+        self.is_latest_passing
     }
 
     /// Records that the latest failure dropped writes that had already returned.
     pub fn record_dropped_writes(&mut self) {
+        let are_appends = self.at_risk == Some(Unsynced::Appends);
+        self.has_lost_only_appends = are_appends && (self.has_lost_only_appends || self.unreported.is_none());
+        self.is_latest_passing |= self.has_lost_only_appends;
         self.unreported.clone_from(&self.latest);
         self.dropped_at = Some(Moment::now());
     }
@@ -123,6 +169,43 @@ impl FileErrors {
     pub fn record_emptied(&mut self, earlier: &ErrorCounts) {
         if !self.has_failed_since(earlier) {
             self.unreported = None;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_file_that_has_lost_nothing_but_announced_appends_is_a_log() {
+        use Unsynced::{Appends, Writes};
+        let cases: [(&[&[Unsynced]], bool); 7] = [
+            (&[&[Appends, Appends]], true),
+            (&[&[Appends], &[Appends]], true),
+            (&[&[]], false),
+            (&[&[Appends, Writes, Appends]], false),
+            (&[&[Writes], &[Appends]], false),
+            (&[&[Appends], &[Writes]], false),
+            (&[&[Appends], &[]], false),
+        ];
+        for (losses, is_log) in cases {
+            let mut errors = FileErrors::default();
+            for &writes in losses {
+                writes.iter().for_each(|&write| errors.record_at_risk(write));
+                // The mount's process dies, and its successor finds the loss.
+                let parts = [errors.latest.clone(), errors.unreported.clone()];
+                errors = FileErrors::from_parts(errors.counts, parts, errors.log_facts());
+                errors.fail(Error::io("lost"));
+                errors.record_dropped_writes();
+                errors.record_nothing_at_risk();
+            }
+            assert_eq!(
+                (errors.has_lost_only_appends, errors.is_latest_passing()),
+                (is_log, is_log),
+                "{losses:?}"
+            );
+            assert!(errors.check_safe_since(&errors.counts()).is_err(), "{losses:?}");
         }
     }
 }

@@ -32,7 +32,7 @@ pub(crate) struct OpenFile {
     pub options: OpenOptions,
     /// The handle reports only the errors that the inode has gained since this snapshot.
     errors_at_open: ErrorCounts,
-    /// The same for its appends, once a call through it has reported the loss of a lease. A successor reports that again.
+    /// The same for its appends, once a call through it has reported a [passing](super::errors) failure. A successor reports that again.
     errors_at_report: Mutex<Option<ErrorCounts>>,
     /// The latest loss of any host's writes that the handle need not report.
     pub known_loss: Mutex<Serial>,
@@ -164,12 +164,12 @@ impl OpenFile {
 
     /// Call when a write or a sync fails with the inode's latest error.
     pub fn record_report(&self, state: &State) {
-        if self.has_lost_file(state) {
-            *self.errors_at_report.lock() = state.errors.is_latest_a_loss().then(|| state.errors.counts());
+        if self.check_writes(state).is_err() {
+            *self.errors_at_report.lock() = state.errors.is_latest_passing().then(|| state.errors.counts());
         }
     }
 
-    /// A job cannot open its log again, so appends go on once it has been told of a lost lease. They replace nothing, and its syncs
+    /// A job cannot open its log again, so appends go on once it has been told of a passing failure. They replace nothing, and its syncs
     /// and its close still fail.
     pub fn check_appends(&self, state: &State) -> Result<()> {
         state.errors.check_writes_since(&self.errors_at_report.lock().unwrap_or(self.errors_at_open))

@@ -8,9 +8,12 @@ use std::collections::hash_map::Entry;
 
 use catena_os::collections::{HashMap, HashSet};
 use catena_recovery::RecoveryTable;
+use catena_wire::meta::Unsynced;
 
-use super::records::{Saved, SavedError, SavedFile, SavedLock, SavedMapping, SavedSharer, warn_if_unsaved};
-use crate::handle::errors::{ErrorCounts, FileErrors};
+use super::records::{
+    Saved, SavedError, SavedFile, SavedLock, SavedLog, SavedMapping, SavedSharer, warn_if_unsaved,
+};
+use crate::handle::errors::{ErrorCounts, FileErrors, LogFacts};
 use crate::handle::locks::Holder;
 use crate::inode::State;
 use crate::{Error, LockFamily, Result};
@@ -19,6 +22,7 @@ use crate::{Error, LockFamily, Result};
 pub(crate) struct InodeRecords {
     table: RecoveryTable,
     file: Option<Box<Saved<SavedFile>>>,
+    log: Option<Box<Saved<SavedLog>>>,
     locks: HashMap<SavedLock, Saved<SavedLock>>,
     sharers: HashMap<Holder, Saved<SavedSharer>>,
     pub mapping: Option<Box<Saved<SavedMapping>>>,
@@ -26,7 +30,14 @@ pub(crate) struct InodeRecords {
 
 impl InodeRecords {
     pub fn new(table: RecoveryTable) -> Self {
-        Self { table, file: None, locks: HashMap::default(), sharers: HashMap::default(), mapping: None }
+        Self {
+            table,
+            file: None,
+            log: None,
+            locks: HashMap::default(),
+            sharers: HashMap::default(),
+            mapping: None,
+        }
     }
 
     fn is_marked(&self) -> bool {
@@ -37,6 +48,7 @@ impl InodeRecords {
     fn has_errors(&self, errors: &FileErrors) -> bool {
         let saved = self.file.as_ref().map(|file| (file.error_counts, file.unreported_error.is_some()));
         saved.unwrap_or_default() == (errors.counts(), errors.has_unreported())
+            && self.log.as_ref().map(|log| log.facts).unwrap_or_default() == errors.log_facts()
     }
 }
 
@@ -53,6 +65,12 @@ fn holder(is_flock: bool, owner: u64) -> Holder {
 impl State {
     /// Call before buffering a write, and keep the state locked until the write is buffered.
     pub fn mark_unsynced(&mut self) -> Result<()> {
+        self.mark_unsynced_as(Unsynced::Writes)
+    }
+
+    /// As [`Self::mark_unsynced`], for a write that may be an append.
+    pub fn mark_unsynced_as(&mut self, unsynced: Unsynced) -> Result<()> {
+        self.errors.record_at_risk(unsynced);
         self.save_file(true)
     }
 
@@ -60,12 +78,14 @@ impl State {
     pub fn try_save(&mut self) -> Result<()> {
         // An owner's last commit is in flight, and its writes are no longer in the state.
         let awaits_commit = self.committing_epoch.is_some() && self.records.is_marked();
-        self.save_file(
-            awaits_commit
-                || self.write_backs.has_unapplied_answers()
-                || !self.pending_appends.is_empty()
-                || self.has_buffered_writes_at_risk(),
-        )
+        let has_unsynced_writes = awaits_commit
+            || self.write_backs.has_unapplied_answers()
+            || !self.pending_appends.is_empty()
+            || self.has_buffered_writes_at_risk();
+        if !has_unsynced_writes && self.committing_epoch.is_none() {
+            self.errors.record_nothing_at_risk();
+        }
+        self.save_file(has_unsynced_writes)
     }
 
     /// As [`Self::try_save`], for a change that cannot be refused.
@@ -145,26 +165,41 @@ impl State {
             latest_error: errors.latest().map(SavedError::from),
             unreported_error: errors.unreported().map(SavedError::from),
         };
+        let log = SavedLog {
+            inode: self.id,
+            has_unsynced_writes,
+            error_counts: file.error_counts,
+            facts: errors.log_facts(),
+        };
+        // A crash from here on leaves at worst a log that is taken for any other file.
+        records.log = None;
         match &mut records.file {
             _ if !has_unsynced_writes && file.error_counts == ErrorCounts::default() => records.file = None,
             Some(saved) => saved.update(|old| *old = file)?,
             None => records.file = Some(Box::new(Saved::insert(&records.table, file)?)),
         }
+        if log.facts != LogFacts::default() {
+            records.log = Some(Box::new(Saved::insert(&records.table, log)?));
+        }
         Ok(())
     }
 
     /// Adopts a predecessor's record. A mark becomes the error for dropped writes.
-    pub(super) fn restore_file(&mut self, saved: Saved<SavedFile>) {
-        let [latest, unreported] =
+    pub(super) fn restore_file(&mut self, saved: Saved<SavedFile>, log: Option<Saved<SavedLog>>) {
+        let log = log.filter(|it| {
+            (it.has_unsynced_writes, it.error_counts) == (saved.has_unsynced_writes, saved.error_counts)
+        });
+        let facts = log.as_ref().map(|log| log.facts).unwrap_or_default();
+        let errors =
             [&saved.latest_error, &saved.unreported_error].map(|error| error.as_ref().map(Error::from));
-        self.errors = FileErrors::from_parts(saved.error_counts, latest, unreported);
+        self.errors = FileErrors::from_parts(saved.error_counts, errors, facts);
         if saved.has_unsynced_writes {
             let error = Error::io("the mount's process died before these writes were durable");
             tracing::warn!(inode = %self.id, "unsynced writes are lost: {error}");
             self.errors.fail(error);
             self.errors.record_dropped_writes();
         }
-        self.records.file = Some(Box::new(saved));
+        (self.records.file, self.records.log) = (Some(Box::new(saved)), log.map(Box::new));
         self.save();
     }
 

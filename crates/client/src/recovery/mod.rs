@@ -15,6 +15,7 @@
 //! | [`SavedBuild`] | Goes on keeping another build's pages from that running program. |
 //! | [`SavedKnownLoss`] | Has that handle report the dropped writes that other handles have reported since. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
+//! | [`SavedLog`] | Lets a log go on if those are only appends. |
 //! | [`SavedMapping`] | Reports the file's dropped stores at its users' unlocks. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
 //! | [`SavedSharer`], [`SavedLostLock`] | Knows which locks are exclusive, and goes on stopping the holders of those that are lost. |
@@ -38,7 +39,7 @@ use crate::client::Core;
 use crate::inode::Inode;
 use crate::locks::PendingUnlocks;
 use crate::session::{Identity, Session};
-use crate::write::record_dropped_writes;
+use crate::write::record_dropped_stores;
 use crate::{Client, Error, Handle, OpenOptions, Result};
 
 impl Client {
@@ -81,7 +82,7 @@ impl Client {
         let error = Error::io("the mount's process died during the write-back of a mapping");
         let state = &mut inode.state.lock();
         self.core.record_write_back(inode, state);
-        record_dropped_writes(inode, state, error);
+        record_dropped_stores(inode, state, error);
         Ok(())
     }
 }
@@ -100,8 +101,11 @@ impl Core {
             self.sessions.get_or_start(identity.volume, || Ok(Session::new(identity).into()))?;
         }
         Saved::inherit(&self.recovery)?.into_iter().for_each(|limit| self.handles.restore_limit(limit));
+        let logs = Saved::<SavedLog>::inherit(&self.recovery)?.into_iter();
+        let mut logs = BTreeMap::from_iter(logs.map(|log| (log.inode, log)));
         for saved in Saved::<SavedFile>::inherit(&self.recovery)? {
-            self.restored_inode(saved.inode)?.state.lock().restore_file(saved);
+            let log = logs.remove(&saved.inode);
+            self.restored_inode(saved.inode)?.state.lock().restore_file(saved, log);
         }
         for saved in Saved::inherit(&self.recovery)? {
             self.restore_handle(saved)?;

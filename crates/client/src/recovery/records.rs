@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::execution::Build;
-use crate::handle::errors::ErrorCounts;
+use crate::handle::errors::{ErrorCounts, LogFacts};
 use crate::{Error, Result};
 
 /// The sessions on one volume that may have the mount's holds and locks.
@@ -91,6 +91,16 @@ pub(crate) struct SavedFile {
     pub error_counts: ErrorCounts,
     pub latest_error: Option<SavedError>,
     pub unreported_error: Option<SavedError>,
+}
+
+/// Adds to the [`SavedFile`] of a log. Release 0.4.0 passes this record on unread, so it counts only while that one is still as
+/// this one says.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedLog {
+    pub inode: InodeId,
+    pub has_unsynced_writes: bool,
+    pub error_counts: ErrorCounts,
+    pub facts: LogFacts,
 }
 
 /// One fact about one lock holder. A file may have more locks than would fit in a single record.
@@ -180,6 +190,10 @@ impl Value for SavedHandle {
 
 impl Value for SavedFile {
     const KIND: Kind = Kind(4);
+}
+
+impl Value for SavedLog {
+    const KIND: Kind = Kind(66);
 }
 
 impl Value for SavedLock {
@@ -361,6 +375,10 @@ mod tests {
             unreported_error: error(28),
         };
         check(file, Kind(4), &[0, 9, 1, 3, 2, 1, 1, 10, 1, b'e', 1, 56, 1, b'e']);
+        errors.lose();
+        let log =
+            SavedLog { inode, has_unsynced_writes: true, error_counts: counts, facts: errors.log_facts() };
+        check(log, Kind(66), &[0, 9, 1, 3, 2, 1, 0, 0, 1]);
         check(SavedSharer { inode, is_flock: true, owner: 6 }, Kind(75), &[0, 9, 1, 6]);
         check(SavedLostLock { handle: 7, was_exclusive: true }, Kind(76), &[0, 7, 1]);
         check(SavedOpen { handle: 7, request: 8 }, Kind(77), &[0, 7, 8]);

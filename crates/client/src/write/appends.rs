@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use catena_types::Moment;
-use catena_wire::meta::{Operation, Ordered, Reply, Serial};
+use catena_wire::meta::{Operation, Ordered, Reply, Serial, Unsynced};
 use rustix::io::Errno;
 
 use super::direct_appends::MIN_DIRECT_BYTES;
@@ -101,6 +101,7 @@ impl Core {
         if as_of < inode.session.floor() {
             return false;
         }
+        state.errors.record_at_risk(Unsynced::Appends);
         state.pending_appends.insert(serial, record.clone());
         oldest.inspect(|&oldest| state.pending_appends.forget(oldest.min(durable_below)..durable_below));
         self.inodes.watch(inode, &state);

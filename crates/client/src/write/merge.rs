@@ -213,7 +213,7 @@ impl Client {
     /// For bytes that the kernel has lost from its pages, or may have. They count as dropped writes.
     pub fn record_lost_stores(&self, inode: InodeId, cause: &'static str) {
         let Some(inode) = self.core.inodes.get(inode) else { return };
-        owner::record_dropped_writes(&inode, &mut inode.state.lock(), Error::io(cause));
+        owner::record_dropped_stores(&inode, &mut inode.state.lock(), Error::io(cause));
     }
 }
 
@@ -415,7 +415,7 @@ impl Core {
 /// Removes the first `count` write-backs from the queue.
 fn finish(inode: &Inode, state: &mut State, count: usize, outcome: Result<()>) {
     if let Err(error) = outcome {
-        owner::record_dropped_writes(inode, state, error.for_open_file());
+        owner::record_dropped_stores(inode, state, error.for_open_file());
         state.drop_pages(true);
     }
     state.write_backs.queue.drain(..count);

@@ -42,14 +42,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use appenders::Appenders;
-use catena_types::{Buffer, CHUNK_BYTES, MAX_FILE_BYTES};
+use catena_types::{Buffer, CHUNK_BYTES, Lendable, MAX_FILE_BYTES};
 use catena_wire::meta::{self, Unsynced, Want};
 pub use hedging::{Exemption, Hedging};
 pub use long_writes::LongWrite;
 pub(crate) use long_writes::LongWrites;
 pub(crate) use merge::WriteBacks;
 pub use merge::{Merge, Rivals};
-pub(crate) use owner::record_dropped_writes;
+pub(crate) use owner::record_dropped_stores;
 pub(crate) use owner_state::Owner;
 pub(crate) use pending_appends::PendingAppends;
 pub(crate) use range_leases::RangeLeases;
@@ -130,8 +130,12 @@ pub struct WriteOptions<'caller> {
 }
 
 /// What a write leaves unsynced when it returns.
-pub(crate) fn unsynced_by(is_synchronous: bool) -> Unsynced {
-    if is_synchronous { Unsynced::Nothing } else { Unsynced::Writes }
+pub(crate) fn unsynced_by(is_synchronous: bool, is_append: bool) -> Unsynced {
+    match (is_synchronous, is_append) {
+        (true, _) => Unsynced::Nothing,
+        (false, true) => Unsynced::Appends,
+        (false, false) => Unsynced::Writes,
+    }
 }
 
 impl KernelOffset<'_> {
@@ -279,7 +283,7 @@ struct Write<'caller> {
     recalls: u32,
     /// The write has given up an ownership with a dirty tail, so that meta would try the trim again.
     has_asked_for_trim: bool,
-    /// It is an append through a handle that has reported a lost lease.
+    /// It is an append through a handle that has reported a passing failure.
     resumes_a_log: bool,
 }
 
@@ -292,8 +296,14 @@ impl Write<'_> {
         if self.resumes_a_log { self.file.check_appends(state) } else { self.file.check_writes(state) }
     }
 
-    fn unsynced(&self) -> Unsynced {
-        unsynced_by(self.is_synchronous())
+    /// Only an owner knows the size, so for any other client this is a guess.
+    fn is_append(&self, state: &State) -> bool {
+        let is_at_end = |offset| offset == state.attributes.size || state.owner.is_none();
+        self.position.offset().is_none_or(is_at_end) && self.file.is_appender()
+    }
+
+    fn unsynced(&self, state: &State) -> Unsynced {
+        unsynced_by(self.is_synchronous(), self.is_append(state))
     }
 
     /// Moves past the first `length` bytes, which have been written. Returns the offset if they were the last.
@@ -308,7 +318,7 @@ impl Core {
     /// of this very file, and the page fault then waits for a recall that needs the lock.
     fn write_copy(self: &Arc<Self>, file: &OpenFile, position: Position, bytes: &[u8]) -> Result<u64> {
         let memory_bytes = Buffer::allocated_for(bytes.len());
-        let copy = ZeroCopyBuffer { bytes: Buffer::copy_of(bytes).freeze(), memory_bytes };
+        let copy = ZeroCopyBuffer { bytes: Buffer::copy_of(bytes).freeze_lendable(), memory_bytes };
         self.write(file, position, &copy.bytes, WriteOptions { zero_copy: Some(&copy), ..Default::default() })
     }
 
@@ -377,7 +387,8 @@ impl Core {
                 let (only_at, zero_copy) = (write.position.offset(), write.write_options.zero_copy);
                 return self.append_whole(file, state, write.bytes, only_at, zero_copy);
             }
-            self.lease_to_buffer(&file.inode, state, write.want, write.unsynced())?;
+            let unsynced = write.unsynced(state);
+            self.lease_to_buffer(&file.inode, state, write.want, unsynced)?;
             write.check_errors(state)?;
             if crate::lost_locks::check_caller_unlocking(state)? {
                 continue;
@@ -470,7 +481,7 @@ impl Core {
         if state.would_expose_dirty_tail(range.end) {
             return self.ask_for_trim(inode, state, &mut write.has_asked_for_trim).map(|()| None);
         }
-        let unsynced = write.unsynced();
+        let (unsynced, is_append) = (write.unsynced(state), write.is_append(state));
         if !state.may_buffer(unsynced) {
             write.must_commit = owner::resume_writing(inode, state, unsynced)?;
             return Ok(None);
@@ -501,7 +512,7 @@ impl Core {
             return Ok(None);
         }
         // The write cannot be refused any more, so the mount may reply to the kernel while the bytes are being buffered.
-        state.mark_unsynced()?;
+        state.mark_unsynced_as(unsynced_by(false, is_append))?;
         state.owner.iter_mut().for_each(|owner| owner.last_write_bytes = range.end - range.start);
         let must_raise = write.position.offset().is_none() && state.following.handles > 0;
         let may_return = !write.must_commit && !must_raise && !state.must_announce(range.end);

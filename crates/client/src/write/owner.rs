@@ -468,6 +468,12 @@ pub(crate) fn record_dropped_writes(inode: &Inode, state: &mut State, error: Err
     state.save();
 }
 
+/// As [`record_dropped_writes`], for stores to a mapping, which no write has announced.
+pub(crate) fn record_dropped_stores(inode: &Inode, state: &mut State, error: Error) {
+    state.errors.record_at_risk(Unsynced::Writes);
+    record_dropped_writes(inode, state, error);
+}
+
 fn record_failure(state: &mut State, error: Error) {
     if error.is(meta::Error::Revoked)
         || error.is(meta::Error::SessionEnded)

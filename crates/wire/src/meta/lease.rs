@@ -101,7 +101,7 @@ pub enum Purpose {
 pub enum Unsynced {
     /// None. The owner may still buffer stores to a mapping, and changes that are durable before they return.
     Nothing,
-    /// No longer sent. Where it is stored, it counts as `Writes`.
+    /// Only appends through descriptors that append.
     Appends,
     /// Any write.
     #[default]
