@@ -9,7 +9,7 @@ On ext4 it never did.
 
 **Cause.** The kernel revalidates the old name without the directory's lock. If that lookup's `ENOENT` came after the rename's reply, the kernel unhashed the entry that it had just moved.
 
-**Fix.** Such a lookup began before the rename returned, so it gets the directory (`mount/src/adapter/old_names.rs`). A lookup that arrives during the rename must be of that kind, since any other needs the lock that the rename has.
+**Fix.** Such a lookup began before the rename returned, so it gets the directory (`mount/src/adapter/old_names.rs`), and [its call fails at the next request](own-rename-keeps-the-old-name.md). A lookup that arrives during the rename must be of that kind, since any other needs the lock that the rename has.
 For one that arrives in the next ten seconds, the caller's kernel stack decides.
 The first version failed once in 14 runs. By reading, a lookup from before the rename could be recorded after it, and a void look at the stack was not repeated.
 

@@ -11,6 +11,7 @@ import struct
 import termios
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -19,11 +20,14 @@ from harness import (
     PAGE,
     Lab,
     attempt,
+    checked,
     expect,
     in_process,
     in_thread,
     known_issue,
+    libc,
     read_file,
+    wait_until,
     write_file,
 )
 from harness.transfers import MAP_32BIT, address, call_with_32_bits, require_32_bit_calls
@@ -137,6 +141,77 @@ def test_getcwd_follows_its_own_hosts_rename_beside_lookups_of_the_old_name(lab:
             call.result()
         expect((found := attempt(os.getcwd)) == str(new), f"getcwd gives {found!r}")
         assert not old.exists()
+
+
+def test_an_old_name_is_not_found_once_another_host_has_seen_the_new_one(lab: Lab) -> None:
+    def run_on_the_core(priority: int) -> None:
+        os.sched_setaffinity(0, {core})
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+
+    def rename() -> None:
+        run_on_the_core(1)
+        os.rename(old, new)
+
+    def take_the_core() -> None:
+        run_on_the_core(2)
+        is_starving[0], end = True, time.monotonic() + 20
+        while is_starving[0] and time.monotonic() < end:
+            pass
+
+    def is_at_the_mount() -> bool:
+        return renamer.has_ended() or "vfs_rename" in Path(f"/proc/{renamer.pid}/stack").read_text()
+
+    cores, is_starving = os.sched_getaffinity(0), mmap.mmap(-1, 1)
+    core = max(cores)
+    os.sched_setaffinity(0, cores - {core} or cores)
+    lab.up()
+    old, new = lab.path(0, "old"), lab.path(0, "new")
+    old.mkdir()
+    write_file(old / "file", b"data")
+    os.chdir(old)
+    # The rename waits for the other host's lease on the name. Its thread then gets no core.
+    assert lab.path(1, "old").exists()
+    lab.signal(signal.SIGSTOP, "mount-1")
+    renamer = in_process(rename)
+    wait_until(is_at_the_mount, "the rename has begun")
+    renamer.settle(0.05)
+    spinner = in_process(take_the_core)
+    wait_until(lambda: is_starving[0], "the renamer's core is taken")
+    lab.signal(signal.SIGCONT, "mount-1")
+    wait_until(lab.path(1, "new").exists, "another host sees the new name")
+    calls = {
+        "stat": in_thread(os.stat, old),
+        "listdir": in_thread(os.listdir, old),
+        "a read below it": in_thread(read_file, old / "file"),
+        "a create below it": in_thread(write_file, old / "other", b""),
+        "chmod": in_thread(os.chmod, old, 0o700),
+        "utime": in_thread(os.utime, old),
+        "statvfs": in_thread(os.statvfs, old),
+        "O_PATH": in_thread(lambda: checked(libc.open(bytes(old), os.O_PATH))),  # `os.open` repeats it.
+    }
+    for call in calls.values():
+        call.settle(0.1)
+    is_starving[0] = False
+    spinner.result()
+    renamer.result()
+    for name, call in calls.items():
+        # No request follows the lookup of an `open` with `O_PATH`, so that lookup itself must fail.
+        allowed = (errno.ENOENT, errno.EINTR) if name == "O_PATH" else (errno.ENOENT,)
+        outcome = call.outcome()
+        expect(getattr(outcome, "errno", None) in allowed, f"{name} through the old name gives {outcome!r}")
+    expect((found := attempt(os.getcwd)) == str(new), f"getcwd gives {found!r}")
+
+
+def test_a_directorys_old_name_can_be_created_again_after_another_host_has_used_it(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("old")
+    here.mkdir()
+    here.rename(lab.path(0, "new"))
+    write_file(there, b"")
+    assert here.exists()
+    there.unlink()
+    outcome = attempt(lambda: checked(libc.open(bytes(here), os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)))
+    expect(isinstance(outcome, int) and there.is_file(), f"the open gives {outcome!r}")
 
 
 def test_getcwd_follows_many_renames_while_the_old_names_are_polled(lab: Lab) -> None:

@@ -307,6 +307,7 @@ impl Adapter {
                 return Ok(None);
             }
             opcode::SETATTR => {
+                self.own_renames.take_deferred_error(header.pid, node)?;
                 let (answer, _zeroing) = self.setattr(node, header, arguments.take()?)?;
                 reply_early(&answer);
                 return Ok(None);
@@ -390,6 +391,7 @@ impl Adapter {
     fn getattr(&self, node: u64, header: InHeader, flags: u32) -> Result<Vec<u8>> {
         let (client, inode) = (&self.client, InodeId(header.node));
         let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
+        self.own_renames.take_deferred_error(header.pid, node)?;
         self.check_parent(node, header)?;
         self.hold_back_rename(header)?;
         let found =
@@ -433,7 +435,9 @@ impl Adapter {
             // Every change to a directory was durable when it returned.
             opcode::FSYNCDIR => Ok(Vec::new()),
 
-            opcode::STATFS => self.statfs(inode),
+            opcode::STATFS => {
+                self.own_renames.take_deferred_error(header.pid, node).and_then(|()| self.statfs(inode))
+            }
             opcode::GETXATTR => self.getxattr(header, arguments.take()?, arguments.name()?),
             opcode::LISTXATTR => self.listxattr(header, arguments.take()?),
             opcode::SETXATTR | opcode::REMOVEXATTR => {

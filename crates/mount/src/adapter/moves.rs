@@ -218,7 +218,9 @@ fn without_descriptors<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Resu
 
 fn open_child(directory: &OwnedFd, name: &[u8]) -> Result<OwnedFd> {
     let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    // `EINTR` means that this host is renaming the directory.
     rustix::fs::openat(directory, OsStr::from_bytes(name), flags, Mode::empty())
+        .map_err(|errno| if errno == Errno::INTR { Errno::STALE } else { errno })
 }
 
 impl Adapter {

@@ -42,6 +42,7 @@ impl Adapter {
 
     pub(super) fn lookup(&self, header: InHeader, parent: u64, name: &[u8]) -> Result<Vec<u8>> {
         self.last_directories.take(header.pid);
+        self.own_renames.take_deferred_error(header.pid, parent)?;
         if let Some(reply) = self.lookup_for_move(header, parent, name)? {
             self.own_renames.forget(&self.nodes.dentry(parent, name));
             return Ok(reply);
@@ -157,6 +158,7 @@ impl Adapter {
         follower: Option<Handle>,
     ) -> Result<Vec<u8>> {
         let Attributes { inode, kind, .. } = attributes;
+        self.own_renames.note_entry(dentry);
         if self.client.is_immutable(inode) {
             return Ok(self.view_entry_reply(dentry.parent, attributes));
         }
@@ -301,6 +303,9 @@ impl Adapter {
             moved.into_iter().for_each(|moved| self.nodes.note_move(moved, &from, &to));
             Result::Ok(())
         });
+        if mode == RenameMode::Exchange {
+            [&from, &to].into_iter().for_each(|dentry| self.own_renames.note_entry(dentry));
+        }
         moved.into_iter().chain(other).for_each(|locked| self.sizes.deflate(locked.0, None));
         outcome.map(|()| Vec::new())
     }
