@@ -25,7 +25,7 @@ Three answers do harm after an inflation. The kernel ignores the size in any oth
 | **The process claims the answer in a shared word, and the supervisor fences that word** | Chosen. Only a request whose work is done is ended, and only if the freeze falls in the microseconds before its answer. |
 
 A request cannot be ended while the kernel copies its answer, and its caller acts on the answer only when it next runs. So the supervisor waits until the answering thread, and then the caller, has slept or has run for 0.5 ms.
-It does so for each file separately, so that a caller without a core delays only its own.
+It does so for each file separately, so that a caller without a core delays only its own. After 0.3 s, that file's users are [paused](paused-mappers.md) meanwhile.
 
 ## Appends
 

@@ -20,7 +20,7 @@ The kernel waits for the last page with the inode lock, and the read of that pag
 
 | Option | Verdict |
 |---|---|
-| Answer the read | `sendfile` then gives zeros past the end. It stays as the last resort for a fault. |
+| Answer the read | `sendfile` then gives zeros past the end. It stays as the last resort for a fault, under [a pause](paused-mappers.md). |
 | Fail the read | Built, and taken out. A correct program got `SIGBUS` inside the file, when two hosts truncated it at once. |
 | Fail the zeroing with `EINTR`, after it has changed the file | Commit 3c45cc8b did. But `EINTR` says that nothing has changed, and it missed a truncate during the call. |
 | Fail any zeroing: `EINTR` before the change, `EIO` after it | Built. `catena-test races` met that `EIO` for a punch within ten seconds, with no fault. |

@@ -13,5 +13,6 @@ Within half a minute a load gave `SIGBUS`.
 A trace then showed a third cause: Linux 7.3 zeroes the old last page before it applies a truncate's larger size, and so waits for a read that waited for that size. The read goes ahead if the file has only zeros there.
 
 **What remains.** By the code, a truncate that could keep no lease because of other hosts' stores, if the file grows again before it returns.
+The read also fails if the size cannot be lowered while a process that has the file open [may be in `sendfile`](sendfile-gives-zeros-beside-a-fault-and-a-punch.md).
 
 **Test.** None shows what remains, because no test has forced that order. `test_a_load_inside_a_file_succeeds_while_two_hosts_change_its_end` in `testing/regressions/test_stale_mappings.py` covers the rest.

@@ -27,7 +27,7 @@ So some process of the mount must run to stop it. Pages stay if the supervisor i
 and stops at about a hundred. It then [pauses](../paused-mappers.md) the users of the mapped files until a whole drop has succeeded, and does the same if its drop is slow.
 A handover whose last drop stops there is tried again under a pause.
 
-A modified page that the drop has reached cannot be loaded, but [`sendfile` can still take it](sendfile-takes-a-modified-page-of-a-frozen-mount.md).
+A modified page that the drop has reached cannot be loaded, but [`sendfile` could take it](sendfile-takes-a-modified-page-of-a-frozen-mount.md). So the processes that have its file open are paused too.
 
 **Test.** `test_a_frozen_serving_process_leaves_no_old_page_behind_many_modified_ones` in `testing/regressions/test_stale_mappings.py`, and most of `test_paused_mappers.py`.
 `test_a_mapping_does_not_outlive_its_hosts_lease` in `testing/regressions/test_stale_kernel_state.py`, and `test_a_mapping_is_current_while_hosts_with_modified_pages_truncate_the_file` in `test_store_order.py`.

@@ -13,6 +13,6 @@ So does the short answer to read-ahead that lies further on, which lowers the si
 
 **Fix.** A short page read is answered only once the kernel is seen to have the smaller size, which a [settle](../settled-sizes.md) gives it. An earlier fix failed the reads that a drop had overtaken, and missed those that a write had.
 
-If a punch on this host holds the inode lock and waits for that very page, the size cannot be lowered first. `sendfile` then fails with `EINTR`. A page fault is answered, and [its page can give zeros for a moment](sendfile-gives-zeros-beside-a-fault-and-a-punch.md).
+If a punch on this host holds the inode lock and waits for that very page, the size cannot be lowered first. `sendfile` then fails with `EINTR`. A page fault is answered, and [`sendfile` is kept from its page](sendfile-gives-zeros-beside-a-fault-and-a-punch.md).
 
 **Test.** `test_sendfile_gives_no_zeros_and_no_error_beside_truncates_and_writes` in `testing/regressions/test_remembered_size.py`, and the tests named `..._gives_nothing_past_the_end_...` in `test_stale_kernel_state.py`.

@@ -1,6 +1,6 @@
-# `sendfile` gives a modified page's old bytes while the serving process is frozen
+# `sendfile` gave a modified page's old bytes while the serving process was frozen
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A program had an unsynced store in one page of a mapping, and its mount's serving process was frozen for over 10 s. Another host then wrote to that page and synced.
 On the first host a load waited, but `sendfile` gave the page without that write.
@@ -9,7 +9,9 @@ On the first host a load waited, but `sendfile` gave the page without that write
 
 **Cause.** The supervisor's drop locks the page and waits for its write-back, which nobody answers. That keeps loads from the page. But `sendfile` and `splice` take a cached page without its lock (`filemap_get_pages` in `mm/filemap.c`).
 
-**Fix.** None yet. The supervisor pauses a file's users only if its drop is slow, or gives up behind about a hundred modified pages. It could also pause them whenever a modified page is left.
-Then every process that has an unsynced store would be paused along with a frozen mount. Many tests freeze a mount under their own stores, and would first have to move those to another process.
+**Fix.** If its drop has gone around a modified page, the supervisor pauses the processes that have such a file open, until the page has gone. A process that only maps the file goes on.
+A page that is being read causes no pause: the kernel's stacks of the waiting threads tell the two apart (`mount/src/fuse/write_back_waits.rs`).
 
-**Test.** `test_sendfile_gives_no_old_bytes_from_the_one_modified_page_of_a_frozen_mount` in `testing/regressions/test_paused_mappers.py` is expected to fail.
+**Cost.** After a crash of the serving process, a program with unsynced stores and a descriptor of their file stands still until a successor has answered the write-backs. In an outage, that lasts until the outage ends.
+
+**Test.** `test_sendfile_gives_no_old_bytes_from_the_one_modified_page_of_a_frozen_mount` in `testing/regressions/test_paused_mappers.py`.

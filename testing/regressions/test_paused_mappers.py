@@ -1,5 +1,6 @@
 """A mount pauses the processes that could use a page wrongly, after a fault or a race, and for no longer."""
 
+import contextlib
 import ctypes
 import errno
 import os
@@ -24,7 +25,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     metric,
     read_file,
@@ -38,6 +38,7 @@ from test_short_of_resources import STACK_BYTES, refuse_threads
 OLD, NEW = b"old", b"new"
 LAST = 2000 * PAGE
 MADV_RANDOM, MADV_POPULATE_READ, PUNCH_HOLE = 1, 22, 3
+FIRST_PID_NAMESPACE = 0xEFFF_FFFC
 PTRACE_CONT, PTRACE_SEIZE, WAIT_FOR_ALL = 7, 0x4206, 0x40000000
 
 
@@ -108,8 +109,10 @@ def test_sendfile_gives_no_old_bytes_to_a_process_that_has_no_mapping(lab: Lab) 
     expect_to_wait_until_the_thaw(lab, sender)
 
 
-@known_issue("sendfile-takes-a-modified-page-of-a-frozen-mount")
-def test_sendfile_gives_no_old_bytes_from_the_one_modified_page_of_a_frozen_mount(lab: Lab) -> None:
+@pytest.mark.parametrize("fault", ["freeze", "crash"])
+def test_sendfile_gives_no_old_bytes_from_the_one_modified_page_of_a_frozen_mount(
+    lab: Lab, fault: str
+) -> None:
     def prepare() -> Callable[[], bytes]:
         (reading, writing), file = os.pipe(), os.open(here, os.O_RDWR)
         Mapping(file, PAGE).store(100, b"x")
@@ -120,9 +123,80 @@ def test_sendfile_gives_no_old_bytes_from_the_one_modified_page_of_a_frozen_moun
     here, there = lab.paths("file")
     write_file(there, OLD.ljust(PAGE))
     sender = Worker(prepare)
-    lab.signal(signal.SIGSTOP, "mount-0")
+    if fault == "crash":
+        lab.each("cut", "mount-0")
+        lab.each("crash", "mount-0")
+    else:
+        lab.signal(signal.SIGSTOP, "mount-0")
     write_file(there, NEW, 0)
-    expect(sender.ask(seconds=3) != OLD, "sendfile gives the old bytes after another host's synced write")
+    found = sender.ask(seconds=3)
+    expect(found is HUNG, f"after another host's synced write, sendfile gives {found!r}")
+    lab.do("heal", "mount-0") if fault == "crash" else lab.signal(signal.SIGCONT, "mount-0")
+    found = sender.answer()
+    expect(found == NEW or isinstance(found, OSError), f"once the fault is over, sendfile gives {found!r}")
+
+
+def test_a_pause_for_a_modified_page_does_not_wait_for_a_page_that_is_being_read(lab: Lab) -> None:
+    def prepare() -> Callable[[str], object]:
+        mapping = Mapping(os.open(here, os.O_RDWR), 4 * PAGE)
+        mapping.advise(MADV_RANDOM)
+        mapping.store(0, b"x")
+        calls = {"load": lambda: in_thread(mapping.try_load, 2 * PAGE, 1).settle().pid, "run": os.getpid}
+        return lambda name: calls[name]()
+
+    skip_before_linux_6_16()
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(there, b"." * 4 * PAGE)
+    mapper = Worker(prepare)
+    lab.signal(signal.SIGSTOP, "mount-0")
+    mapper.ask("load")
+    lab.do("cut", "mount-0")
+    wait_until(lambda: is_paused(mapper.pid), "the process is paused")
+    lab.signal(signal.SIGCONT, "mount-0")
+    expect(mapper.ask("run") == mapper.pid, "the pause lasts for as long as the host is cut off")
+
+
+def test_the_supervisors_search_for_writers_takes_no_core_from_other_programs(lab: Lab) -> None:
+    """It visits every process, again and again, for as long as the serving process is frozen."""
+    lab.up(mounts=1)
+    threads = Path(f"/proc/{lab.supervisor('mount-0')}/task").iterdir()
+    [search] = [int(it.name) for it in threads if attempt((it / "comm").read_text) == "find-writers\n"]
+    expect(os.sched_getscheduler(search) == os.sched_getscheduler(0), "the search has a real-time priority")
+
+
+def test_a_supervisor_that_is_short_of_cores_pauses_in_time(lab: Lab) -> None:
+    """Its ordinary threads get the share of a core that they would get among hundreds of busy ones."""
+
+    def spin() -> None:
+        os.setsid()
+        os.sched_setaffinity(0, {core})
+        while True:
+            pass
+
+    lab.up()
+    mapper, core = behind_modified_pages(lab), max(os.sched_getaffinity(0))
+    supervisor = Path(f"/proc/{lab.supervisor('mount-0')}")
+    # Linux may share the cores between sessions first. Only a real-time priority overrides that.
+    starves_session = (supervisor / "autogroup").exists() and "not use a real-time" not in lab.log("mount-0")
+    lab.signal(signal.SIGSTOP, "mount-0")
+    if starves_session:
+        (supervisor / "autogroup").write_text("19")
+    for thread in map(int, os.listdir(supervisor / "task")):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread, {core})
+            if os.getpriority(os.PRIO_PROCESS, thread) >= os.getpriority(os.PRIO_PROCESS, 0):
+                os.setpriority(os.PRIO_PROCESS, thread, 19)
+    spinners = [in_process(spin) for _ in range(4)]
+    overwrite_behind_a_frozen_mount(lab)
+    found = mapper.ask(seconds=1)
+    expect(found is HUNG, f"after another host's synced write, the frozen mount's page gives {found!r}")
+    for spinner in spinners:
+        spinner.kill()
+    if starves_session:
+        (supervisor / "autogroup").write_text("0")  # The serving process is in that session too.
+    lab.signal(signal.SIGCONT, "mount-0")
+    expect_to_go_on(mapper)
 
 
 def debug(pid: int) -> None:
@@ -299,7 +373,9 @@ def store_before_the_discard(lab: Lab, call: str) -> tuple[Worker, Callable[[], 
     # The page's read waits for the servers. But a punch needs them too, so there it waits in the kernel.
     lab.each("pause", *lab.servers())
     if call == "copy":
-        caller.ask("read ahead")
+        # In any PID namespace but the machine's first, a thread waits for its own read-ahead.
+        is_asynchronous = os.stat("/proc/self/ns/pid").st_ino == FIRST_PID_NAMESPACE
+        caller.ask("read ahead") if is_asynchronous else loader.ask("read ahead", seconds=0)
         wait_until(lambda: calls_in_progress(lab, "mount-0"), "the page's read waits")
         caller.ask(call, seconds=0)
     else:

@@ -237,6 +237,46 @@ def test_sendfile_gives_no_zeros_beside_a_fault_and_a_starved_chmod(lab: Lab) ->
     assert fault.result() == b"a" * 10
 
 
+@pytest.mark.parametrize("is_sending_already", [False, True])
+def test_sendfile_gives_no_zeros_beside_a_fault_and_a_call_that_waits_for_a_page(
+    lab: Lab, is_sending_already: bool
+) -> None:
+    """That call has the inode lock, and may need this page. A fault fails only beside a `sendfile`."""
+    lab.up(mounts=3)
+    descriptor, mapping = mapped_file(lab, "file")
+    checked(libc.madvise(mapping.address, PAGE, mmap.MADV_RANDOM))
+    with (
+        starved_after(lab, lambda: os.fchmod(descriptor, 0o644), awaits_page=True),
+        inode_lock_held(lab, descriptor),
+    ):
+        os.truncate(lab.path(1, "file"), 10)
+        assert remembered_size(descriptor) == 3000
+        if is_sending_already:
+            freeze(lab.pid("mount-0"))
+        fault = in_thread(mapping.try_load, 0, 10).settle(0.1)
+        fault.has_ended(0 if is_sending_already else 1)
+        copy = in_thread(sent, descriptor, 0, PAGE).settle(0.1)
+        lab.signal(signal.SIGCONT, "mount-0")
+        copy.has_ended(2)
+    found, loaded = copy.outcome(), fault.outcome()
+    expect(found == b"a" * 10 or isinstance(found, OSError), f"of ten bytes, sendfile gives {summary(found)}")
+    assert loaded == b"a" * 10 or isinstance(loaded, OSError)
+    assert (mapping.try_load(0, 10), sent(descriptor, 0, PAGE)) == (b"a" * 10, b"a" * 10)
+
+
+def test_a_fault_succeeds_beside_a_call_that_waits_for_a_page(lab: Lab) -> None:
+    lab.up(mounts=3)
+    descriptor, mapping = mapped_file(lab, "file")
+    with (
+        starved_after(lab, lambda: os.fchmod(descriptor, 0o644), awaits_page=True),
+        inode_lock_held(lab, descriptor),
+    ):
+        os.truncate(lab.path(1, "file"), 10)
+        fault = in_process(mapping.load, 0, 10)
+        fault.has_ended(2)
+    expect((loaded := fault.outcome()) == b"a" * 10, f"the load gives {loaded!r}")
+
+
 ZEROINGS = {"PUNCH_HOLE": 0x03, "ZERO_RANGE with KEEP_SIZE": 0x11, "ZERO_RANGE": 0x10}
 
 

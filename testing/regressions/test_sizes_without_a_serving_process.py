@@ -9,8 +9,11 @@ from collections.abc import Callable
 
 import pytest
 from harness import (
+    HUNG,
+    PAGE,
     AsyncIo,
     Lab,
+    Mapping,
     checked,
     expect,
     in_process,
@@ -21,6 +24,8 @@ from harness import (
     write_file,
 )
 from harness.reads import Reader, remembered_size
+from harness.starving import starved_after
+from harness.workers import Worker
 
 INFLATED_SIZE = 1 << 62
 
@@ -135,6 +140,42 @@ def test_every_way_to_read_waits_for_a_frozen_serving_process(lab: Lab, event: s
     wait_until(
         lambda: {remembered_size(it.descriptor) for it in readers.values()} == {2}, "the sizes are lowered"
     )
+
+
+@pytest.mark.parametrize("fault", ["freeze", "cut"])
+def test_a_caller_without_a_core_causes_no_false_end_of_file(lab: Lab, fault: str) -> None:
+    """The size cannot be inflated until that caller has acted on its answer."""
+
+    def prepare() -> Callable[[], int]:
+        reader = os.open(here, os.O_RDONLY | os.O_DIRECT)
+        return lambda: AsyncIo.read(reader, 1, 1).wait()
+
+    def prepare_write() -> Callable[[], int]:
+        """It keeps the inode lock in that caller's place, while its buffer is in a frozen mount."""
+        buffer = Mapping(os.open(lab.path(2, "buffer"), os.O_RDONLY), PAGE, writable=False)
+        ours = os.open(here, os.O_WRONLY)
+        return lambda: libc.pwrite(ours, buffer.address, 1, 0)
+
+    lab.up(mounts=3)
+    here, there, _ = lab.paths("file")
+    write_file(there, b"a")
+    write_file(lab.path(1, "buffer"), b"a")
+    reader, writer = Worker(prepare), Worker(prepare_write)
+    with starved_after(lab, lambda: os.chmod(here, 0o600)):
+        if fault == "cut":
+            lab.signal(signal.SIGSTOP, "mount-2")
+            writer.ask(seconds=0)
+            writer.process.settle()
+            lab.do("cut", "mount-0")
+        else:
+            lab.signal(signal.SIGSTOP, "mount-0")
+        write_file(there, b"b", 1)
+        found = reader.ask(seconds=1)
+    expect(found is HUNG, f"after another host's synced write, a read at the old end gives {found!r}")
+    lab.signal(signal.SIGCONT, "mount-0", "mount-2")
+    if fault == "cut":
+        lab.do("heal", "mount-0")
+    expect((found := reader.answer()) == 1, f"once the fault is over, that read gives {found!r}")
 
 
 def test_a_busy_process_that_is_frozen_gives_no_program_the_inflated_size(lab: Lab) -> None:

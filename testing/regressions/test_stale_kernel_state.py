@@ -177,7 +177,8 @@ def test_a_mapping_does_not_outlive_its_hosts_lease(lab, fault):
     lab.up()
     here, there = lab.paths("file")
     write_file(there, b"o" * MIB)
-    mapping, last = Mapping(os.open(here, os.O_RDWR), MIB), MIB - 3
+    mapping, last = Mapping(file := os.open(here, os.O_RDWR), MIB), MIB - 3
+    os.close(file)  # With a descriptor, this process would be paused for as long as a modified page is left.
     time.sleep(2)  # The pages of a file that was just written are dropped once more.
     assert mapping.load(last, 3) == b"ooo"
     if "modified page" in fault:

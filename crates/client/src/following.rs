@@ -201,6 +201,11 @@ impl Client {
         outcome
     }
 
+    /// Whether this client has joined a leader of the file's volume. Otherwise no follower's answer can reach it.
+    pub fn can_hear_followers(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| inode.session.is_connected())
+    }
+
     /// Whether the lease under which the file's pages are read is about to be given up.
     pub fn are_pages_leaving(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().pages.are_leaving())

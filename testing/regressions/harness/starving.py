@@ -17,9 +17,13 @@ NO_ACCESS = 0
 
 @contextlib.contextmanager
 def starved_after(
-    lab: Lab, change: Callable[[], object], user: int | None = None, locked: Path | None = None
+    lab: Lab,
+    change: Callable[[], object],
+    user: int | None = None,
+    locked: Path | None = None,
+    awaits_page: bool = False,
 ) -> Iterator[None]:
-    """`change` has been answered, and /proc shows its thread as waiting for a core.
+    """`change` has been answered, and /proc shows its thread as waiting for a core, or else for a page.
 
     Such a thread would still have the inode lock. So that of `locked` is held too, which needs mount 2.
     """
@@ -34,13 +38,17 @@ def starved_after(
     lock = inode_lock_held(lab, os.open(locked, os.O_WRONLY)) if locked else contextlib.nullcontext()
     caller = in_process(call, user=user)
     assert attempt(os.read, is_answered, 1) == b"x"
-    status, shown = Path(f"/proc/{caller.pid}/status"), lab.scratch / "status"
-    shown.write_text(re.sub("State:.*", "State:\tR (running)", status.read_text()))
+    directory, state = Path(f"/proc/{caller.pid}"), "D (disk sleep)" if awaits_page else "R (running)"
+    shown = {"wchan": "folio_wait_bit_common"} if awaits_page else {}
+    shown["status"] = re.sub("State:.*", f"State:\t{state}", (directory / "status").read_text())
     caller.settle()
-    lab.run("mount", "--bind", shown, status)
+    for name, text in shown.items():
+        (lab.scratch / name).write_text(text)
+        lab.run("mount", "--bind", lab.scratch / name, directory / name)
     with lock:
         yield
-    lab.run("umount", "--lazy", status)
+    for name in shown:
+        lab.run("umount", "--lazy", directory / name)
 
 
 @contextlib.contextmanager

@@ -331,7 +331,9 @@ impl Volume {
                 return self.acquire(waiter.context(), *inode, Want::Name).map(reply);
             }
             Operation::AwaitFollowers { inode, size } => {
-                return self.await_followers(waiter, *inode, *size).map(|()| Reply::Done);
+                return self
+                    .await_followers(waiter, *inode, *size, Some(waiter.client))
+                    .map(|()| Reply::Done);
             }
             Operation::Locate { inode, bytes } => {
                 return self.locate(waiter.context(), *inode, bytes).map(reply);

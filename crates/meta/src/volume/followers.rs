@@ -323,23 +323,30 @@ impl Volume {
         }
     }
 
-    /// The smallest size that the kernel of a follower other than `client` may have.
-    fn least_followed_size(&self, inode: InodeId, client: ClientId) -> Option<u64> {
-        let others = self.followers.get(&inode)?.clients.iter().filter(|&(&other, _)| other != client);
+    /// The smallest size that the kernel of a follower other than `except` may have.
+    fn least_followed_size(&self, inode: InodeId, except: Option<ClientId>) -> Option<u64> {
+        let others = self.followers.get(&inode)?.clients.iter().filter(|&(&it, _)| Some(it) != except);
         others.map(|(_, follower)| follower.size).min()
     }
 
     /// See [`catena_wire::meta::InodeInfo::unconfirmed_from`].
     pub(super) fn unconfirmed_from(&self, inode: InodeId, client: ClientId) -> Option<u64> {
-        let least = self.least_followed_size(inode, client).filter(|&it| it < self.published_size(inode))?;
+        let least =
+            self.least_followed_size(inode, Some(client)).filter(|&it| it < self.published_size(inode))?;
         // A write that has crossed the old end shows in the bytes before it too.
         Some(if least < self.rewritten_size(inode) { 0 } else { least })
     }
 
-    /// Succeeds once every other follower has `size`, or the published size if that is smaller.
-    pub(super) fn await_followers(&mut self, waiter: &Waiter, inode: InodeId, size: u64) -> Attempt {
+    /// Succeeds once every follower but `except` has `size`, or the published size if that is smaller.
+    pub(super) fn await_followers(
+        &mut self,
+        waiter: &Waiter,
+        inode: InodeId,
+        size: u64,
+        except: Option<ClientId>,
+    ) -> Attempt {
         let (client, size) = (waiter.client, size.min(self.published_size(inode)));
-        if self.least_followed_size(inode, client).is_none_or(|least| size <= least) {
+        if self.least_followed_size(inode, except).is_none_or(|least| size <= least) {
             return Ok(());
         }
         let followers = self.followers.entry(inode).or_default();

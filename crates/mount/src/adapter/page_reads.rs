@@ -1,12 +1,14 @@
 //! Serves the reads that fill the kernel's pages, for mappings, `sendfile` and `splice`.
 
-use catena_client::{Handle, Interrupt, ReadKind};
+use catena_client::{Handle, InodeId, Interrupt, ReadKind};
 use rustix::io::Result;
 
 use super::sizes::PageFit;
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{InHeader, TransferIn};
-use crate::fuse::caller;
+use crate::fuse::caller::{self, SystemCall};
+use crate::fuse::paused::{Pause, Users};
+use crate::fuse::{own_mount, processes};
 use crate::kernel::page_reads::ReadWait;
 use crate::memory::ReadData;
 
@@ -38,8 +40,6 @@ impl Adapter {
             return read(ReadKind::PageCache);
         }
         let mut fit = PageFit::new(&self.sizes, node, bytes.clone());
-        let call = move || caller::system_call(header.pid);
-        let may_be_fault = || self.inspections.run(header, call) != Some(caller::SystemCall::Splice);
         self.kept_pages.note_page_read(inode, node, bytes.clone());
         self.windows.note_page_read(node, bytes.clone());
         if self.client.is_open_for_writing(inode) {
@@ -49,6 +49,7 @@ impl Adapter {
         let changes =
             ReadWait { interrupt: &interrupt, must_pass: &|| self.client.is_recall_kept_waiting(inode) };
         let filled = loop {
+            fit.begin_attempt();
             let mut wait = Some(self.lease_waits.begin(header, bytes.clone(), interrupt.clone()));
             let filled = self.files.read_pages(inode, node, bytes.clone(), changes, || {
                 let size = lease.acquire().errno()?;
@@ -63,7 +64,7 @@ impl Adapter {
                 }
                 self.note_mapped(node);
                 let filled = read(ReadKind::PageCache)?;
-                Ok(fit.end(&filled, may_be_fault)?.then_some(filled))
+                Ok(fit.end(&filled, || self.pause_senders(inode, header))?.then_some(filled))
             })?;
             // Drops no longer go around this read, so one that begins after this check drops these pages too.
             if let Some(filled) =
@@ -78,5 +79,25 @@ impl Adapter {
             self.keep_stores_from_discard(node, &bytes)?;
         }
         Ok(filled)
+    }
+
+    /// Keeps every process from beginning a `sendfile` or a `splice` of the file. Gives `None` if one may be in such a call already.
+    fn pause_senders(&self, inode: InodeId, request: InHeader) -> Option<Pause> {
+        if self.inspections.run(request, move || caller::system_call(request.pid)) == Some(SystemCall::Splice)
+        {
+            return None;
+        }
+        let reason = "it could send a page of a file that is shorter than the kernel believes";
+        let pause = Pause::begin(own_mount::number().ok()?, Users::Holders([inode.0].into()), reason);
+        let threads = pause.unstopped_threads();
+        let is_harmless = |thread| {
+            (!caller::is_io_uring_worker(thread)
+                && caller::system_call(thread)
+                    .is_some_and(|call| !matches!(call, SystemCall::Splice | SystemCall::Computing)))
+                || processes::is_exiting(thread)
+        };
+        self.inspections
+            .run(request, move || threads.into_iter().all(is_harmless).then_some(()))
+            .map(|()| pause)
     }
 }

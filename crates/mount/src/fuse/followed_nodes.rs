@@ -97,7 +97,7 @@ impl Answering {
 }
 
 /// A node's place in the list.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Listing(usize);
 
 /// How far the supervisor has got with a node.

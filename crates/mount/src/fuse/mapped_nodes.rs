@@ -7,7 +7,7 @@
 //! of entries, and the entries. Each has a node, or zero if it is free, and roughly the file's size. The last word counts the
 //! processes that the supervisor has paused.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -39,7 +39,7 @@ const MAX_HELD_UP: usize = 512;
 /// all calls meanwhile, so this many drops are watched at once.
 const THREADS: usize = 32;
 
-/// The threads that wait to drop one page, by node and page. Nobody can use such a page, and it goes as soon as it is
+/// The threads that wait to drop one page, by node and page. No load can use such a page, and it goes as soon as it is
 /// unlocked. So later drops go around it, or else each crash during an outage would add a thread for it.
 static WAITING: Mutex<BTreeMap<(u64, u64), Unfinished>> = Mutex::new(BTreeMap::new());
 
@@ -157,7 +157,7 @@ pub fn may_retry_drop(device: &Device) -> bool {
 
 /// Drops the pages of `bytes` from `nodes`, each of which comes with roughly its size, without waiting for any request.
 ///
-/// The kernel drops pages in order, and stops at one that is being read or must be written back. Nobody can use that
+/// The kernel drops pages in order, and stops at one that is being read or must be written back. No load can use that
 /// page until its request is served. The pages after it are reached by splitting the range. Returns false if that takes
 /// too many threads, so that some pages may be left.
 pub fn drop_usable_pages(
@@ -181,6 +181,11 @@ pub fn drop_usable_pages(
         tracing::warn!("some mapped pages cannot be dropped until their requests are served");
     }
     is_complete
+}
+
+/// The nodes that still have a page which the last drop has gone around. `sendfile` can take such a page, if it is modified.
+pub fn held_up_nodes() -> HashSet<u64> {
+    WAITING.lock().keys().map(|&(node, _)| node).collect()
 }
 
 fn awaited_pages() -> BTreeSet<(u64, u64)> {
@@ -224,8 +229,13 @@ impl Job {
         device.drop_some_pages(self.node, start..if self.is_last { u64::MAX } else { end });
     }
 
+    /// For a job that cannot be split. The last page there can be stands for one that lies somewhere past the known size.
     fn only_page(&self) -> Option<(u64, u64)> {
-        (!self.is_last && self.pages.end - self.pages.start == 1).then_some((self.node, self.pages.start))
+        match (self.is_last, self.pages.end - self.pages.start) {
+            (false, 1) => Some((self.node, self.pages.start)),
+            (true, 0) => Some((self.node, u64::MAX)),
+            _ => None,
+        }
     }
 
     fn around(self, awaited: &BTreeSet<(u64, u64)>) -> Vec<Self> {

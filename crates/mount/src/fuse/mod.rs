@@ -33,6 +33,7 @@ pub mod slots;
 pub mod sync_block;
 pub mod sync_errors;
 mod thread_state;
+mod write_back_waits;
 
 pub use block_mount::{SyncPath, keep_answering_destroy};
 pub use deadline::{until_blocked, with_deadline, with_extensible_deadline};
@@ -41,10 +42,11 @@ pub use device::{
 };
 pub use inspections::{Inspections, open_proc};
 pub use kills::Kills;
-pub use mapped_nodes::{MappedNodes, drop_usable_pages, may_retry_drop};
+pub use mapped_nodes::{MappedNodes, drop_usable_pages, held_up_nodes, may_retry_drop};
 pub use mount_point::{DeviceNumber, FILE_SYSTEM_TYPES, MountPoint, Mounted, check_device};
 pub use probe::SharedMappings;
 pub use read_ahead::ReadAheadSetting;
 pub use request::{Arguments, Request};
 pub use retrievals::Retrievals;
 pub use thread_state::{ProcessorUse, ThreadState};
+pub use write_back_waits::is_write_back_awaited;

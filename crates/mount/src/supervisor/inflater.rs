@@ -1,6 +1,7 @@
 //! Inflates the remembered sizes of the [followed nodes](crate::fuse::followed_nodes) for a serving process that cannot do so
 //! itself, before other hosts' writers stop waiting for this host.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,10 +13,11 @@ use catena_client::in_parallel;
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
-use super::appenders;
 use super::process::POLL_INTERVAL;
+use super::{appenders, priority};
 use crate::fuse::abi::{Attr, AttrOut};
 use crate::fuse::followed_nodes::{Answering, Claim, FollowedNodes, Listing};
+use crate::fuse::paused::LateSizes;
 use crate::fuse::{Device, DeviceNumber, ProcessorUse, ThreadState, drop_usable_pages};
 use crate::kernel::file::INFLATED_SIZE;
 
@@ -48,23 +50,33 @@ struct Awaited {
 impl Inflater {
     pub fn start(nodes: Arc<FollowedNodes>, device: Arc<Device>, mount: DeviceNumber) -> io::Result<Self> {
         let searched = nodes.clone();
-        let (searching, _) = repeat("find-writers", move || {
-            if searched.is_inflation_near() {
-                appenders::hold_up(
-                    searched.listed().into_iter().map(|it| searched.node(it)).collect(),
-                    mount,
-                );
-            }
-        })?;
+        // This search can keep a core busy for as long as the fault lasts, so it must not have a real-time priority.
+        let (searching, _) = repeat(
+            "find-writers",
+            || (),
+            move || {
+                if searched.is_inflation_near() {
+                    appenders::hold_up(
+                        searched.listed().into_iter().map(|it| searched.node(it)).collect(),
+                        mount,
+                    );
+                }
+            },
+        )?;
         // A supervisor that was killed may have left some.
-        let (mut pending, mut is_first, mut rounds_near) = (Vec::new(), true, 0_u32);
-        let (running, inflating) = repeat("inflate-sizes", move || {
+        let (mut pending, mut is_first, mut rounds_near) = (Vec::<Pending>::new(), true, 0_u32);
+        let mut late = LateSizes::default();
+        let (running, inflating) = repeat("inflate-sizes", priority::run_first, move || {
             rounds_near = if nodes.is_inflation_near() { rounds_near.saturating_add(1) } else { 0 };
             if (rounds_near > MIN_ROUNDS_FOR_LOCKS && nodes.begin_if_due()) | std::mem::take(&mut is_first) {
-                pending = nodes.begun().into_iter().map(|it| Pending::fence(&nodes, it, &device)).collect();
+                let (known, mut new) =
+                    (HashSet::<Listing>::from_iter(pending.iter().map(|it| it.listing)), nodes.begun());
+                new.retain(|listing| !known.contains(listing));
+                pending.extend(new.into_iter().map(|it| Pending::fence(&nodes, it, &device)));
             }
             let ready = Vec::from_iter(pending.extract_if(.., Pending::is_ready).map(|it| it.listing));
             inflate(&nodes, &ready, &device);
+            late.set(mount, pending.iter().map(|it| nodes.node(it.listing)));
         })?;
         Ok(Self { running: vec![searching, running], inflating: Some(inflating) })
     }
@@ -95,7 +107,7 @@ impl Pending {
         Self { listing, awaited }
     }
 
-    /// A thread that gets no core delays only its own file.
+    /// A thread that gets no core delays only its own file, whose users are [paused](LateSizes) meanwhile.
     fn is_ready(&mut self) -> bool {
         while self.awaited.first_mut().is_some_and(Awaited::has_moved_on) {
             self.awaited.remove(0);
@@ -136,10 +148,15 @@ fn inflate(nodes: &FollowedNodes, ready: &[Listing], device: &Arc<Device>) {
     }
 }
 
-/// Runs `work` at intervals on a thread, until the sender is dropped.
-fn repeat(name: &str, mut work: impl FnMut() + Send + 'static) -> io::Result<(Sender<()>, JoinHandle<()>)> {
+/// Runs `prepare` on a thread, and then `work` at intervals, until the sender is dropped.
+fn repeat(
+    name: &str,
+    prepare: fn(),
+    mut work: impl FnMut() + Send + 'static,
+) -> io::Result<(Sender<()>, JoinHandle<()>)> {
     let (running, ended) = channel();
     let repeat = move || {
+        prepare();
         while ended.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
             work();
         }

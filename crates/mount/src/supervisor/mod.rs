@@ -11,6 +11,7 @@ mod backoff;
 mod control;
 pub mod guard;
 mod inflater;
+mod priority;
 pub mod process;
 pub mod protocol;
 pub mod succession;
@@ -287,7 +288,6 @@ impl Supervisor {
     fn next_event(&mut self, process: &mut Process) -> Option<Event> {
         let event = process.next_event();
         self.check_signals();
-        self.watchdog.iter_mut().for_each(Watchdog::check);
         match event {
             Some(Event::Reported(Report::StopRequested {})) => self.is_stopping = true,
             Some(Event::Reported(Report::Unmounted {})) => {

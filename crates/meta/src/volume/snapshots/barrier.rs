@@ -179,12 +179,13 @@ impl Volume {
     }
 
     /// A snapshot shows its files' sizes, so it waits for their followers as a `stat` does. The barrier keeps those sizes still.
+    /// Its caller is waited for too, since the reply gives that host no size to raise its own to.
     fn await_members_followers(&mut self, waiter: &Waiter, left_out: &BTreeSet<InodeId>) -> Attempt {
         let barrier = &self.barriers.current[&call_of(waiter)];
         let is_taken = |inode: &InodeId| barrier.covers(*inode) && !left_out.contains(inode);
         let mut is_any_behind = false;
         for inode in Vec::from_iter(self.followers.keys().copied().filter(is_taken)) {
-            is_any_behind |= self.await_followers(waiter, inode, u64::MAX).is_err();
+            is_any_behind |= self.await_followers(waiter, inode, u64::MAX, None).is_err();
         }
         // Parked on a file, the call could keep a follower from fetching its size.
         if is_any_behind { Err(self.wait_for_time()) } else { Ok(()) }

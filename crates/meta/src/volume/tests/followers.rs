@@ -158,6 +158,20 @@ fn a_reader_of_a_new_size_waits_for_the_other_followers() {
 }
 
 #[test]
+fn a_snapshot_waits_until_its_own_caller_has_the_sizes_that_it_shows() {
+    let mut rig = Rig::with_snapshots();
+    let inode = rig.make_written("file", CHUNK);
+    rig.info(B, Operation::FollowSize { inode });
+    rig.call(A, truncate(inode, 2 * CHUNK)).unwrap();
+    rig.notices(B);
+    rig.peer(B).behaviour = Behaviour::Manual;
+    let snapshot = rig.send(B, super::snapshots::create_snapshot(ROOT, "taken"));
+    assert!(rig.wait(snapshot, Duration::from_secs(1)).is_none());
+    confirm(&mut rig, B, true);
+    assert!(rig.wait(snapshot, Duration::from_secs(1)).is_some_and(|it| it.is_ok()));
+}
+
+#[test]
 fn a_reader_waits_for_an_owner_that_follows() {
     let mut rig = Rig::new();
     let inode = rig.make_owned(B, "file").inode;

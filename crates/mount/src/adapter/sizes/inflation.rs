@@ -23,6 +23,8 @@ use crate::adapter::{AMBIGUOUS, Adapter, ToErrno};
 use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::caller::{self, SystemCall};
 use crate::fuse::own_calls::remembered_size;
+use crate::fuse::own_mount;
+use crate::fuse::paused::LateSizes;
 use crate::kernel::file::INFLATED_SIZE;
 use crate::kernel::sizes::{Caller, RememberedSize, Step, Update};
 use crate::split::Part;
@@ -40,10 +42,17 @@ const MAX_WAITS_FOR_BARRIER: u32 = 100;
 const MAX_LOCKS: usize = MAX_THREADS / 4;
 
 /// A thread that holds a node's inode lock, or waits for it.
-pub(super) struct LockHolder {
+struct LockHolder {
     /// The thread has a copy until it ends.
     has_lock: Arc<AtomicBool>,
     rounds: u32,
+}
+
+/// What one round of [`Sizes::inflate_if_cut_off`] leaves to the next.
+#[derive(Default)]
+pub(super) struct Inflations {
+    holders: HashMap<u64, LockHolder>,
+    late: LateSizes,
 }
 
 impl Sizes {
@@ -64,13 +73,14 @@ impl Sizes {
         }
     }
 
-    pub(super) fn inflate_if_cut_off(self: &Arc<Self>, holders: &mut HashMap<u64, LockHolder>) {
+    pub(super) fn inflate_if_cut_off(self: &Arc<Self>, Inflations { holders, late }: &mut Inflations) {
         holders.retain(|_, holder| Arc::strong_count(&holder.has_lock) > 1);
         let next_expiry = self.client.next_expiry_of_pages();
         let mut files = Vec::from_iter(self.client.files_that_may_miss_sizes());
         let next_expiry = next_expiry.filter(|_| files.is_empty()).unwrap_or_else(Moment::now);
         self.files.followed.set_deadline(next_expiry + SUPERVISORS_DELAY);
         files.sort_by_cached_key(|&inode| !self.client.has_appender(inode));
+        let mut left = Vec::new();
         for inode in files {
             for node in self.files.nodes().all(inode) {
                 if holders.len() < MAX_LOCKS && self.client.is_open_for_writing(inode) {
@@ -83,7 +93,13 @@ impl Sizes {
                 if is_due {
                     self.inflate_while(node, || self.client.may_miss_sizes(inode));
                 }
+                let (is_inflated, update) = self.look(node, |it| (it.low() >= INFLATED_SIZE, it.update()));
+                let awaits_core = || matches!(update, Update::Answered { caller: Caller::Thread(it), .. } if caller::is_runnable(it));
+                left.extend((!is_inflated && (late.has(inode.0) || awaits_core())).then_some(inode.0));
             }
+        }
+        if let Ok(mount) = own_mount::number() {
+            late.set(mount, left);
         }
     }
 

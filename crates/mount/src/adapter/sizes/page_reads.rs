@@ -18,6 +18,7 @@ use super::{BRIEF_WAIT, InodeLock, POLL_INTERVAL, Sizes, is_inside_a_page, pause
 use crate::adapter::ToErrno;
 use crate::fuse::caller::{AnsweredCall, is_runnable};
 use crate::fuse::own_calls::remembered_size;
+use crate::fuse::paused::Pause;
 use crate::kernel::lease_waits::may_be_one_folio;
 use crate::kernel::sizes::{Caller, RememberedSize, Step, Update};
 use crate::memory::ReadData;
@@ -27,7 +28,7 @@ const MAX_BLOCKED_ATTEMPTS: u32 = 25;
 /// The same, about two seconds, for a fault inside the file that waits only for the mount.
 const MAX_BLOCKED_ATTEMPTS_OF_FAULT: u32 = 1000;
 /// How long a read that waits for the followers may hold up this host's truncate or punch. A dead follower has expired by then.
-/// A living one is probably waiting for that very call.
+/// A living one is probably waiting for that very call. The count starts again after an outage of meta, which no failure would end.
 const MAX_UPDATE_HELD_UP: Duration = Duration::from_secs(15);
 
 /// One page read's attempts.
@@ -41,6 +42,8 @@ pub struct PageFit<'sizes> {
     zeroed_from: Option<u64>,
     /// The last update that was in the way: its request, and its caller.
     watched: Option<(u64, AnsweredCall)>,
+    /// The file's end, if the kernel's size lies past it, and the pause that keeps `sendfile` from the zeros in between.
+    padded: Option<(u64, Pause)>,
 }
 
 impl<'sizes> PageFit<'sizes> {
@@ -54,7 +57,13 @@ impl<'sizes> PageFit<'sizes> {
             max_blocked_attempts: MAX_BLOCKED_ATTEMPTS,
             zeroed_from: None,
             watched: None,
+            padded: None,
         }
+    }
+
+    /// Call before each attempt, since that can wait for a process which the last one has paused.
+    pub fn begin_attempt(&mut self) {
+        self.padded = None;
     }
 
     /// Waits until other hosts' kernels have the size that these pages show, in a file of `size` bytes. Returns false if the read
@@ -77,7 +86,9 @@ impl<'sizes> PageFit<'sizes> {
             } else if sizes.client.are_pages_leaving(inode) {
                 return Ok(false);
             }
-            if let Update::Answered { request, .. } = sizes.look(node, RememberedSize::update)
+            if !sizes.client.can_hear_followers(inode) {
+                held_up = Duration::ZERO;
+            } else if let Update::Answered { request, .. } = sizes.look(node, RememberedSize::update)
                 && !sizes.await_update(node, request, BRIEF_WAIT)?
             {
                 held_up += 2 * BRIEF_WAIT;
@@ -117,17 +128,20 @@ impl<'sizes> PageFit<'sizes> {
         let would_be_zeroed = sizes.files.look(node, |file| {
             matches!(file.size.update(), Update::Answered { request, .. } if Some(request) == file.zeroing_request)
         });
-        self.try_again(|| is_inside && would_be_zeroed != Some(true))
+        self.try_again(|_| is_inside && would_be_zeroed != Some(true))
     }
 
     /// Call under the lease, once the bytes have been read. Returns false if the read must start again.
-    pub fn end(&mut self, filled: &ReadData, may_be_fault: impl FnOnce() -> bool) -> Result<bool> {
+    ///
+    /// `pause_senders` is for a page that must be given although the kernel's size is too large. It succeeds only if no call can
+    /// then take the page from the cache.
+    pub fn end(&mut self, filled: &ReadData, pause_senders: impl FnOnce() -> Option<Pause>) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
         let end = self.bytes.start + filled.length() as u64;
         if let Some(from) = self.zeroed_from.filter(|&from| from < end)
             && filled.joined()[from.saturating_sub(self.bytes.start) as usize..].iter().any(|&byte| byte != 0)
         {
-            return self.try_again(|| false);
+            return self.try_again(|_| false);
         }
         let may_be_longer = |it: &RememberedSize| it.high() > end || it.update() != Update::None;
         if end == self.bytes.end || !sizes.look(node, may_be_longer) || remembered_size(node)? <= end {
@@ -153,7 +167,10 @@ impl<'sizes> PageFit<'sizes> {
         let is_patient = is_inside && !is_call && may_be_one_folio(&self.bytes);
         self.max_blocked_attempts =
             if is_patient { MAX_BLOCKED_ATTEMPTS_OF_FAULT } else { MAX_BLOCKED_ATTEMPTS };
-        self.try_again(|| is_inside && may_be_fault())
+        self.try_again(|fit| {
+            fit.padded = is_inside.then(pause_senders).flatten().map(|pause| (end, pause));
+            fit.padded.is_some()
+        })
     }
 
     /// Whether the caller of an update may still be in that call, but waits for no page. It is safe to wait for such a thread.
@@ -173,9 +190,8 @@ impl<'sizes> PageFit<'sizes> {
     }
 
     /// If the read is in the way of the settle, it fails: the kernel repeats read-ahead by itself, and past the end `SIGBUS` is
-    /// right. Only a fault inside the file `must_succeed`. Its page is right for a mapping, and the settle drops it. Until then
-    /// `sendfile` can give out its zeros: see `journal/bugs/sendfile-gives-zeros-beside-a-fault-and-a-punch.md`.
-    fn try_again(&mut self, must_succeed: impl FnOnce() -> bool) -> Result<bool> {
+    /// right. Only a fault inside the file `must_succeed`. Its page is right for a mapping.
+    fn try_again(&mut self, must_succeed: impl FnOnce(&mut Self) -> bool) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
         sizes.adjust_soon(node);
         std::thread::sleep(Duration::from_millis(1));
@@ -188,7 +204,7 @@ impl<'sizes> PageFit<'sizes> {
         self.blocked_attempts += u32::from(!is_served && sizes.settles.is_blocked(node));
         if self.blocked_attempts < self.max_blocked_attempts {
             pause().map(|()| false)
-        } else if may_be_one_folio(&self.bytes) && must_succeed() {
+        } else if may_be_one_folio(&self.bytes) && must_succeed(self) {
             // Otherwise the kernel might take the end of a short answer for its size.
             sizes.device.drop_attributes(node);
             Ok(true)
@@ -200,6 +216,16 @@ impl<'sizes> PageFit<'sizes> {
 
 impl Drop for PageFit<'_> {
     fn drop(&mut self) {
+        if let Some((end, pause)) = self.padded.take() {
+            let (files, node) = (self.sizes.files.clone(), self.node);
+            // The drop waits for the answer, and then comes after the call that was waiting for the page.
+            self.sizes.threads.run(move || {
+                while files.drop_for_change(vec![node], &(end..end + 1)).is_err() {
+                    std::thread::sleep(BRIEF_WAIT);
+                }
+                drop(pause);
+            });
+        }
         let mut reads = self.sizes.page_reads.lock();
         let own = reads.iter().position(|(node, bytes)| (*node, bytes) == (self.node, &self.bytes));
         own.map(|index| reads.swap_remove(index));

@@ -192,7 +192,7 @@ fn seize(thread: u32, tracing: &Mutex<Tracing>) -> bool {
 }
 
 /// The letter that `ps` shows: `t` in a tracer's stop, and `T` after `SIGSTOP`.
-fn state_of(process: u32) -> Option<char> {
+pub fn state_of(process: u32) -> Option<char> {
     status_field(process, "State:")?.chars().next()
 }
 

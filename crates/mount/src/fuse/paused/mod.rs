@@ -10,6 +10,7 @@
 //! - Each paused process is logged and counted.
 
 mod hold;
+mod late_sizes;
 mod search;
 
 use std::collections::HashMap;
@@ -21,8 +22,9 @@ use catena_wire::ThreadPool;
 use parking_lot::Mutex;
 
 use self::hold::Hold;
+pub use self::late_sizes::LateSizes;
 use self::search::Search;
-pub use self::search::Users;
+pub use self::search::{Users, sees_mount, threads_of};
 use super::DeviceNumber;
 
 /// A drop of pages that began 1.5 s before their lease ends gets this long. The rest is left for the pause to take effect.
@@ -81,6 +83,13 @@ impl Pause {
             }
         });
         Self(watch)
+    }
+
+    /// The threads of the paused processes that have yet to finish a system call or a page fault.
+    pub fn unstopped_threads(&self) -> Vec<u32> {
+        let processes = Vec::from_iter(self.0.lock().iter().flat_map(|watch| watch.holds.keys().copied()));
+        let is_stopped = |thread| matches!(hold::state_of(thread), Some('t' | 'T'));
+        processes.into_iter().flat_map(threads_of).filter(|&thread| !is_stopped(thread)).collect()
     }
 }
 

@@ -31,6 +31,8 @@ static LOOKS: Mutex<BTreeMap<u32, (u32, Instant)>> = Mutex::new(BTreeMap::new())
 pub enum Users {
     /// The processes that have one of these inodes mapped or open. A descriptor is enough for `sendfile`.
     Readers(HashSet<u64>),
+    /// The processes that have one of these inodes open.
+    Holders(HashSet<u64>),
     /// The processes that have a shared mapping of this inode. An `mmap` that begins later drops the pages first.
     Writers(u64),
     /// The processes that map any file, or have one of these inodes open.
@@ -143,6 +145,7 @@ impl Shared {
     fn is_using(&self, thread: u32) -> io::Result<bool> {
         let mut open = processes::descriptors_on(thread, self.device)?.into_iter().map(|(_, inode)| inode);
         match &self.users {
+            Users::Holders(inodes) => return Ok(open.any(|it| inodes.contains(&it))),
             Users::Readers(inodes) | Users::AllMappers(inodes) if open.any(|it| inodes.contains(&it)) => {
                 return Ok(true);
             }
@@ -156,6 +159,7 @@ impl Shared {
             Users::Readers(inodes) => inodes.contains(&inode),
             Users::Writers(wanted) => inode == *wanted && is_shared,
             Users::AllMappers(_) => true,
+            Users::Holders(_) => false,
         };
         CallerMemory::new(thread).maps_file(self.device, is_mapped)
     }
@@ -176,7 +180,7 @@ pub fn threads_of(process: u32) -> Vec<u32> {
     despite_shortage(|| processes::numbers_in(&format!("/proc/{process}/task"))).unwrap_or_default()
 }
 
-fn sees_mount(process: u32, DeviceNumber(major, minor): DeviceNumber) -> bool {
+pub fn sees_mount(process: u32, DeviceNumber(major, minor): DeviceNumber) -> bool {
     let mounts = despite_shortage(|| std::fs::read(format!("/proc/{process}/mountinfo"))).unwrap_or_default();
     let device = format!("{major}:{minor}");
     String::from_utf8_lossy(&mounts).lines().any(|line| line.split(' ').nth(2) == Some(&device))
