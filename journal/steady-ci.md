@@ -105,3 +105,35 @@ A second reading showed that this excused every later error, because the workloa
 An `open` now asked the kernel for its remembered size. That sends the mount a request, which a handover does not receive, so some `open` was always in flight.
 Our first fix did not ask during a handover. That could give a needless `EAGAIN`, and left a size unverified, so we took it out.
 A handover now leaves its gate ajar while an own call is under way. The opens that arrive meanwhile are suspended, since each could make another.
+
+## Failures that came and went
+
+| Test | Cause | Change |
+|---|---|---|
+| `blocks_without_hashes_are_all_read_before_finalising` | [Finalising gave up too soon](bugs/finalising-gave-up-before-the-drives-knew.md) | It pauses between its readings |
+| `a_hole_is_zeros_but_a_missing_chunk_is_an_error` | By reading: a lone write is hedged after 750 ms, so its chunk lay on two chains, and the test counted two | It and four other tests count each chunk once, or delete all its copies |
+| `test_random_operator.py`, seed 2 | In 1 of 40 runs, with four to six labs for each core, `fsck` listed a file that could be read. The test took every finding for damage, even an orphaned chunk, which a killed write leaves. That this was the finding is inferred | It leaves out orphaned chunks, and prints the findings |
+| `test_full_chains.py`, with `ENOSPC` | Not reproduced in 120 runs under load, nor in 32 with a stuttering node. By reading: the search for another chain ended after 2 s, however few rounds a busy machine had fitted in, and half of that lab's 64 chains are full | The search makes seven rounds at least, as it does on an idle machine |
+| A timeout of meta's unit tests | Not traced. They use no clock and never sleep, so they were probably only slow | None |
+
+## The runner is in no session
+
+This section describes commit `900dbf0b`.
+
+A tree that had passed all its 3,194 jobs from a terminal then failed in CI, which kept no output. So we looked for what differs between the two.
+`getsid` gives 0 in CI, and we first took that for a PID namespace. It is none: one test fails in any nested namespace, because FUSE then has no asynchronous reads, and it had passed in CI.
+The runner descends from the first process, and so is in Linux's default *autogroup*. That changes the scheduling:
+
+| The tests are started | A test's threads, on a core that they share with a lab's node |
+|---|---|
+| From a terminal | All jobs together weigh as much as one node, and that weight is spread over all 32 cores |
+| By the runner | Each thread weighs as much as a whole node |
+
+Every timed test was written, and repeated under load, in the first condition. `.ci/run` now starts a session, so that both are the same. That this caused the failure is not shown.
+
+## A stalled disk
+
+While eight suites ran at once beside compilers, the shared disk stalled for seconds, and several tests failed that pass on a quiet machine.
+A write that takes 750 ms is hedged, so a test that counts, deletes or corrupts a chunk finds two copies. Six such tests now handle every copy. The other users of `Lab.flip_bit` still corrupt only the first.
+Labs on a drive in memory would end those failures. We did not move them, because that changes the timing of every fault test, and would hide real faults:
+meta waits only 1.5 s for a deletion's space to show, and so refused a `create` on a full cluster during one stall.

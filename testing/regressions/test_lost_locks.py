@@ -197,9 +197,9 @@ def test_a_former_holders_store_does_not_replace_the_next_holders_write(lab: Lab
         take_and_release(lab.path(1, "lock"))
         for name in names:
             write_file(lab.path(1, name), b"next", 0)
-    mappings[0].store(0, b"late")
+    mappings[0].store_doomed(0, b"late")
     mappings.append(Mapping(opened(lab.path(0, names[1])), 4))
-    mappings[1].store(0, b"late")
+    mappings[1].store_doomed(0, b"late")
     if ending == "unlock":
         expect(is_eio(attempt(fcntl.flock, guard, fcntl.LOCK_UN)), "the unlock reports no lost store")
     if ending == "close":

@@ -176,6 +176,9 @@ def test_a_stalled_msync_leaves_other_files_alone(lab, call):
         outcome = attempt(Mapping(descriptor, MIB, writable=False).try_load, 0, 1, seconds=20)
         expect(outcome == b"\0", f"a load from a hole gives {outcome!r}")
     else:
+        # An unlock rightly waits for stores that the kernel still has. Only the msync may be left.
+        is_alone = eventually(lambda: calls_in_progress(lab, "mount-0") <= 1, 20)
+        expect(is_alone, "the write-backs keep their places in the kernel's queue")
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         os.close(descriptor)
         outcome = attempt(fcntl.flock, os.open(lab.path(1, "hole"), os.O_RDONLY), fcntl.LOCK_EX, seconds=20)

@@ -208,7 +208,7 @@ def test_an_unlock_reports_a_former_holders_store_that_repeats_the_next_holders(
     with partition(lab):
         take_and_release(lab.path(1, "lock"))
         write_file(lab.path(1, "counter"), b"1", 0)
-    mapping.store(0, b"1")
+    mapping.store_doomed(0, b"1")
     expect(is_eio(attempt(fcntl.flock, guard, fcntl.LOCK_UN)), "both increments are confirmed")
 
 

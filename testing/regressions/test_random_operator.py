@@ -290,7 +290,10 @@ class Operator:
 
     def listed_by_fsck(self) -> set[str]:
         findings = json.loads(self.lab.admin("fsck", "--json", check=False).stdout)["findings"]
-        return {path for it in findings for path in [it["path"], *it["other_paths"]] if path}
+        print("fsck finds", [(it["flaw"], it["path"]) for it in findings], flush=True)
+        # A killed or hedged write can leave a chunk that no file names. That is no damage to its file.
+        damage = [it for it in findings if it["flaw"] != "orphaned"]
+        return {path for it in damage for path in [it["path"], *it["other_paths"]] if path}
 
     def check_and_clean_up(self, has_given_up_data: bool) -> None:
         self.await_all_copies(has_given_up_data)

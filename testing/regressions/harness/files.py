@@ -1,5 +1,6 @@
 """System calls that Python lacks, or makes while holding the lock that its other threads need."""
 
+import contextlib
 import ctypes
 import mmap
 import os
@@ -72,6 +73,14 @@ class Mapping:
 
     def store(self, offset, data):
         libc.memcpy(self.address + offset, data, len(data))
+
+    def store_doomed(self, offset: int, data: bytes) -> None:
+        """A store that the mount is to drop. If its page is written back between the fault and the
+        instruction, the mount drops it already then, and `store` would rightly get SIGBUS."""
+        with tempfile.TemporaryFile(buffering=0) as copy:
+            copy.write(data)
+            with contextlib.suppress(OSError):
+                checked(libc.pread(copy.fileno(), self.address + offset, len(data), 0))
 
     def advise(self, advice):
         checked(libc.madvise(self.address, self.length, advice))

@@ -124,7 +124,7 @@ fn a_restore_keeps_what_is_still_there_gives_errors_for_what_is_not_and_reuses_n
     store(&client, "shortened", &bytes[..2 * CHUNK]);
     store(&client, "newer", b"newer");
     assert!(client.lookup(ROOT, b"newer").unwrap().inode > new);
-    assert_eq!(chains.chunks_of(new).len(), 1);
+    assert_eq!(chains.count_chunks_of(new), 1);
     assert!(cluster.printed("quota", &[]).contains("catena restore finish"));
 }
 

@@ -433,7 +433,7 @@ fn a_dead_hosts_unsynced_chunks_are_freed_although_their_server_was_frozen_durin
     let inode = file.inode;
     file.write(0, &pattern(1, 4 * CHUNK));
     // A write that was still on its way could land after the sweep.
-    eventually("every chunk is stored", || chains.chunks_of(inode).len() == 4);
+    eventually("every chunk is stored", || chains.count_chunks_of(inode) == 4);
     drop(file);
 
     cluster.pause(server).unwrap();

@@ -1,5 +1,6 @@
 //! What a lease lets a host do by itself, and what others see meanwhile.
 
+use std::collections::BTreeSet;
 use std::process::{Child, Command, Stdio};
 
 use catena_chunk_client::{ChunkClient, Deadline};
@@ -34,6 +35,18 @@ impl Chains {
         self.0.delete(chain, chunk, Epoch(u64::MAX), Deadline::default()).unwrap();
     }
 
+    /// Counts a chunk once, although a slow write is hedged, and then lies on two chains for a while.
+    pub fn count_chunks_of(&self, inode: InodeId) -> usize {
+        BTreeSet::from_iter(self.chunks_of(inode).into_iter().map(|(_, chunk)| chunk)).len()
+    }
+
+    /// Deletes the file's chunk at `index`, and any hedged copy of it.
+    fn lose(&self, inode: InodeId, index: u64) {
+        let copies = Vec::from_iter(self.chunks_of(inode).into_iter().filter(|(_, it)| it.index == index));
+        assert!(!copies.is_empty(), "no chain has chunk {index}");
+        copies.into_iter().for_each(|(chain, chunk)| self.delete(chain, chunk));
+    }
+
     pub fn chunks_of(&self, inode: InodeId) -> Vec<(ChainId, ChunkId)> {
         let on_chain = |chain| {
             let chunks = self.0.list(chain, None, 10_000, Deadline::default()).unwrap();
@@ -54,7 +67,7 @@ fn stat_sees_buffered_writes_and_rename_and_time_make_them_durable() {
     renamed.write(0, b"checkpoint");
     assert_eq!(other.getattr(renamed.inode).unwrap().size, 10);
     writer.rename(ROOT, b"next", ROOT, b"latest", RenameMode::Replace).unwrap();
-    assert_eq!(Chains::of(&cluster).chunks_of(renamed.inode).len(), 1);
+    assert_eq!(Chains::of(&cluster).count_chunks_of(renamed.inode), 1);
 
     forgotten.write(0, b"never synced");
     eventually("the write is committed", || cluster.client().lookup(ROOT, b"forgotten").unwrap().size == 12);
@@ -74,9 +87,7 @@ fn after_a_lost_append(then: impl FnOnce(&Cluster, &File) + Send) {
     let [appender, first, second] = cluster.clients().map(|client| File::open(&client, "log"));
     appender.write(0, &pattern(1, CHUNK + 1));
     appender.sync();
-    let chains = Chains::of(&cluster);
-    let (chain, last) = chains.chunks_of(appender.inode).into_iter().find(|(_, it)| it.index == 1).unwrap();
-    chains.0.delete(chain, last, Epoch(u64::MAX), Deadline::default()).unwrap();
+    Chains::of(&cluster).lose(appender.inode, 1);
     // These two keep the file shared.
     let overwrite = |file: &File| file.write(0, b"taking turns");
     [&first, &second].into_iter().cycle().take(8).for_each(overwrite);
@@ -141,8 +152,8 @@ fn a_hole_is_zeros_but_a_missing_chunk_is_an_error() {
     assert_eq!(file.read((10 << 40) - 2, 10), b"\0\0far");
     assert_same(&file.read(5 << 40, CHUNK), &vec![0; CHUNK]);
 
-    let [(chain, chunk)] = chains.chunks_of(file.inode)[..] else { panic!("a hole takes no chunks") };
-    chains.0.delete(chain, chunk, Epoch(u64::MAX), Deadline::default()).unwrap();
+    assert_eq!(chains.count_chunks_of(file.inode), 1, "a hole takes no chunks");
+    chains.lose(file.inode, (10 << 40) / CHUNK as u64);
     assert_eq!(file.try_read(10 << 40, 3), Err(libc::EIO));
     file.write(10 << 40, b"F");
     assert_eq!(errno(client.fsync(file.handle)), Some(libc::EIO));

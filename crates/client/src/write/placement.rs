@@ -31,6 +31,8 @@ const PAUSE_WITHOUT_CHAINS: Duration = Duration::from_millis(50);
 /// The chunk was promised room, so it goes on trying other chains for this long after a round has found only full ones.
 pub(super) const SEARCH_FOR_ROOM: Duration = Duration::from_secs(8);
 pub(super) const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
+/// A busy host or cluster fits fewer rounds into the search, and must not give up with fewer chains tried.
+const MIN_FULL_ROUNDS: usize = 6;
 
 /// A write that has waited this long checks that its chain's servers are alive.
 const SILENCE_AFTER: Duration = Duration::from_millis(100);
@@ -52,7 +54,7 @@ pub(super) struct NewChunk<'a> {
 impl NewChunk<'_> {
     /// Stalls for as long as no chain takes writes, unless the chunk is leaving a full chain.
     pub(super) fn place(&self, io: &ChunkIo, hedging: &Mutex<Hedging>) -> Result<Placed> {
-        let (mut earlier, mut full_since) = (None, None);
+        let (mut earlier, mut full_since, mut full_rounds) = (None, None, 0);
         let index = self.chunk.index;
         let barred = &self.sends.losers_of(index);
         while !self.sends.cancelled.load(Ordering::Relaxed) && !io.is_stopped() {
@@ -77,8 +79,10 @@ impl NewChunk<'_> {
             match error {
                 Some(error)
                     if error.is_refusal(&Refusal::NoSpace)
-                        && Moment::now() - *full_since.get_or_insert_with(Moment::now) < self.patience =>
+                        && (Moment::now() - *full_since.get_or_insert_with(Moment::now) < self.patience
+                            || full_rounds < MIN_FULL_ROUNDS) =>
                 {
+                    full_rounds += 1;
                     thread::sleep(PAUSE_WHEN_FULL)
                 }
                 Some(error) => return Err(error),

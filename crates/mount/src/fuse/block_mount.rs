@@ -80,7 +80,13 @@ impl LoopDevice {
             // SAFETY: this request takes no argument.
             let number = unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE) };
             ensure!(number >= 0, "cannot get a loop device: {}", Error::last_os_error());
-            let device = Self::open(format!("/dev/loop{number}").into())?;
+            let device = match Self::open(format!("/dev/loop{number}").into()) {
+                // Another process has taken it, and the kernel is freeing it again.
+                Err(error) if error.downcast_ref().and_then(Error::raw_os_error) == Some(libc::ENXIO) => {
+                    continue;
+                }
+                opened => opened?,
+            };
             // SAFETY: the kernel only reads a `struct loop_config`, which is as long as `config`.
             if unsafe { libc::ioctl(device.file.as_raw_fd(), LOOP_CONFIGURE, config.as_ptr()) } == 0 {
                 return Ok(device);
