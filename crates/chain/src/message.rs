@@ -59,7 +59,7 @@ pub enum CopyScope {
         /// one, and the rest must read as corrupt there too: holding the chunk back would keep the rest of its chain
         /// from ever being copied.
         lost_blocks: Vec<u32>,
-        /// The CRCs among `lost_checks`, for the previous release, which sends only these.
+        /// Unused. It keeps the next field in its place.
         lost_checksums: Vec<u32>,
         /// The check that each lost block should have.
         #[serde(default)]

@@ -406,8 +406,8 @@ impl ReplicaHandle {
         self.target.lineage_guard.record_format_level(drive);
         let outcome = match (state, scope) {
             (None, _) => drive.install(self.id, chunk, None),
-            (Some(state), CopyScope::Whole { lost_blocks, lost_checksums, lost_checks }) => {
-                let copy = partial_copy(payload, lost_blocks, lost_checksums, lost_checks);
+            (Some(state), CopyScope::Whole { lost_blocks, lost_checks, .. }) => {
+                let copy = partial_copy(payload, lost_blocks, lost_checks);
                 let saved = if lost_blocks.is_empty() { Ok(()) } else { self.save_as_lost(chunk) };
                 saved.and_then(|()| drive.install_with_losses(self.id, chunk, state, &copy))
             }
@@ -444,11 +444,10 @@ impl ReplicaHandle {
 }
 
 /// A lost block whose check is not known gets one that its filler does not match.
-fn partial_copy(payload: &Payload, lost_blocks: &[u32], crcs: &[u32], checks: &[Check]) -> PartialCopy {
+fn partial_copy(payload: &Payload, lost_blocks: &[u32], checks: &[Check]) -> PartialCopy {
     let with_check = |(place, &number): (usize, &u32)| {
-        let unknown = !payload.check(CheckKind::Crc, number)?.crc()?;
-        let crc = Check::Crc { crc: crcs.get(place).copied().unwrap_or(unknown), half_hash: 0 };
-        Some((number, checks.get(place).copied().unwrap_or(crc)))
+        let mismatch = Check::Crc { crc: !payload.check(CheckKind::Crc, number)?.crc()?, half_hash: 0 };
+        Some((number, checks.get(place).copied().unwrap_or(mismatch)))
     };
     let lost_blocks = lost_blocks.iter().enumerate().filter_map(with_check).collect();
     PartialCopy { payload: payload.clone(), lost_blocks }

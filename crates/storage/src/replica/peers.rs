@@ -165,9 +165,8 @@ impl ReplicaHandle {
         match (read_end_to_end(pinned, &envelope.copied_ranges()), &mut envelope.message) {
             (Err(Error::Corrupt), Message::Copy { scope, .. }) => {
                 let RepairedChunk { copy, is_final, .. } = self.repair(chunk, pinned);
-                let lost_checksums = copy.lost_blocks.iter().filter_map(|(_, check)| check.crc()).collect();
                 let (lost_blocks, lost_checks) = copy.lost_blocks.into_iter().unzip();
-                *scope = CopyScope::Whole { lost_blocks, lost_checksums, lost_checks };
+                *scope = CopyScope::Whole { lost_blocks, lost_checksums: Vec::new(), lost_checks };
                 is_final.then_some(copy.payload)
             }
             (outcome, _) => self.target.check(outcome),
