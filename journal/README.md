@@ -9,7 +9,7 @@ different machines, so compare them only within one table. For the system as it 
 
 [Bugs](bugs/README.md) has one entry for each bug, fixed or open.
 
-[The glossary](../docs/glossary.md) defines the project's terms, and [older terms](older-terms.md) translates the words
+[Terms](../crates/TERMS.md) defines the project's terms, and [older terms](older-terms.md) translates the words
 that earlier entries use. These recur everywhere:
 
 - A *chunk* is up to 4 MiB of a file, and a *chain* is the ordered list of drives, usually three, that store it.
@@ -39,6 +39,7 @@ that earlier entries use. These recur everywhere:
 | [The baseline and the peers](baseline.md) | Reads from memory, checkpoints and small files, against MooseFS, GlusterFS and CephFS |
 | [The main job from the drives](from-the-drives.md) | Read and training throughput when the data does not fit in the caches |
 | [240 servers and 3,000 clients](scale.md) | What broke on the way to the target size, and the throughput there |
+| [Where the time goes](where-the-time-goes.md) | Each phase of the main job on separate machines, beside its limit, with its tail and what it waited for |
 | [Uncapped links](uncapped-links.md) | Reads and checkpoints on separate machines, compared with plain TCP |
 
 ## Replication and repair
@@ -76,6 +77,10 @@ that earlier entries use. These recur everywhere:
 | [The chunk engine](chunk-engine.md) | Why writes use direct I/O, and how crash recovery is tested |
 | [The chunk index](chunk-index.md) | Why the embedded database has our own checksums beneath it and our own log before it |
 | [A queue for each drive](drive-queues.md) | Containing a hung drive, and sharing a busy one among reads, writes and repair |
+| [Lent writes and cut-through](lent-writes.md) | Sending a write without copying it, and forwarding it as it arrives |
+| [When all hosts read one file](crowds.md) | Filling every link during the restore of a checkpoint |
+| [Reads beside a checkpoint](reads-beside-a-checkpoint.md) | Where they wait, and why priority for them only slows the checkpoint |
+| [Large layouts](large-layouts.md) | Merging two layouts of many runs in one pass |
 | [A slow disk](slow-disks.md) | Keeping one slow drive from slowing a whole checkpoint |
 | [Media errors](media-errors.md) | Repairing unreadable sectors, in file data and in a drive's log |
 | [One check for each block](one-check.md) | A 64-bit hash from writer to reader, and how old chunks get it |
@@ -160,6 +165,10 @@ that earlier entries use. These recur everywhere:
 | [Large appends](large-appends.md) | Sending large records straight to storage, with no hole if an appender dies |
 | [Appends behind a checkpoint](appends-on-full-links.md) | Keeping appends moving while a checkpoint saturates every link |
 | [Long writes beside appends](long-writes.md) | Keeping an append from landing between the steps of a write |
+| [What limits shared appends](shared-append-limits.md) | Where the time goes when another host reads or writes a log |
+| [Dead appenders](dead-appenders.md) | Fencing one chain, and not all, when a log's writer dies |
+| [Logs that go on](logs-that-go-on.md) | Appending to a log after it has lost appends |
+| [Fair locks](fair-locks.md) | Keeping shared locks from starving an exclusive one, without a new deadlock |
 | [Lost locks](lost-locks.md) | Fencing a lock's former holder, and saving the stores that an unlock publishes |
 
 ## FUSE and the kernel
@@ -193,6 +202,7 @@ that earlier entries use. These recur everywhere:
 | [Following a file's size](followed-sizes.md) | Why a write that extends a file waits for the hosts that read it, and what that costs |
 | [Controlling the kernel's size](settled-sizes.md) | Settles and voided replies, in place of a model of every size that the kernel might have |
 | [The cost of the fixes](cost-of-the-fixes.md) | The training job before and after the bug fixes |
+| [Measuring the work since 0.3.0](measuring-0-4.md) | Every run of the training job and the full fleet, and the older results |
 | [Mapped reads](mapped-reads.md) | Keeping pages across `open`, and fitting read-ahead to each file |
 | [Shown sizes](shown-sizes.md) | Raising the kernel's size before any reply shows that the file is longer |
 | [Stores across hosts](stores-across-hosts.md) | Why a file's age cannot change an answer: locks carry stores, and meta says which were overtaken |
@@ -245,6 +255,7 @@ that earlier entries use. These recur everywhere:
 | [The last check](last-check.md) | An independent test of the promises, which found two wrong answers |
 | [Unreleased work](unreleased-work.md) | The commit that holds the features and speed work which were set aside |
 | [The outside check](outside-checks.md) | Its totals and breaches while the bugs were being fixed |
+| [The outside check of 0.4.0](outside-checks-of-0-4.md) | Two runs found one new bug, a free lock that was refused, and no stale read or lost synced write. |
 | [An `EIO` under starvation](eio-under-starvation.md) | Tracing a test that failed once to its likely cause |
 | [The test harnesses](harnesses.md) | Keeping test tools out of the production binary |
 | [The test pool](test-pool.md) | Building first, and giving each test cores of its own |
@@ -256,21 +267,23 @@ that earlier entries use. These recur everywhere:
 
 ## Work that is not in use yet
 
-These entries describe commit `3c45cc8b`, which was never released. Each says under **State** which parts are in the product, and which are behind a shut gate or were left out.
+These entries describe the commits `3c45cc8b` and `900dbf0b`, which were never released. Each says under **State** which parts are in the product, and which are behind a shut gate or were left out.
 
 | Entry | Subject |
 |---|---|
 | [Gates](gates.md) | How that work is being brought in, a feature at a time |
 | [Leases through outages](leases-through-outages.md) | Reading on while etcd, the managers and meta are down |
 | [Settled files](settled-files.md) | Reading older files after a power cut, while their chains are unproven |
-| [Lent writes and cut-through](lent-writes.md) | Sending a write without copying it, and forwarding it as it arrives |
 | [Short appends](short-appends.md) | Writing fewer bytes to the drive for a small synced append |
 | [One request for each drive](requests-for-each-drive.md) | Deleting and fencing many chunks in one request |
 | [Small changes](small-changes.md) | Fewer commits for each file of `tar`, `rsync` and `cp` |
-| [When all hosts read one file](crowds.md) | Filling every link during the restore of a checkpoint |
 | [Leaner reads](leaner-reads.md) | The storage servers' processor time for each GiB |
 | [Poor links](poor-links.md) | Going around a faulty link among saturated ones |
 | [Names, interfaces and reboots](real-networks.md) | What real clusters meet and labs hide |
 | [Four times the fleet](four-times-the-fleet.md) | The manager and meta with 1,000 servers and 12,500 clients |
 | [Reads through a preloaded library](preloaded-reads.md) | Reading without a round trip through FUSE |
+| [Reads that stop at the memory's bandwidth](memory-crossings.md) | Counting each byte's crossings of the memory bus, and saving two of ten |
+| [A safe library](safe-library.md) | Why `catena run` serves `pread`, and neither `read` nor page faults |
+| [Twins](twins.md) | Keeping pages across `mmap`, and what did not speed up mapped samples and small calls |
+| [Overloaded referees](overloaded-referees.md) | Thousands of hosts that ask six servers to extend their leases |
 | [FUSE over io_uring](io-uring.md) | A transport that gained nothing in the training job |

@@ -84,7 +84,7 @@ SIGTERM, or `fsync` of another descriptor.
 
 ## Partial failures
 
-Chaos also [cuts leaders off from their users, and damages links and drives](../docs/promises.md), alone or beside one dead server. It judges three things: no call stalls
+Chaos also [cuts leaders off from their users, and damages links and drives](../testing/promises.md), alone or beside one dead server. It judges three things: no call stalls
 for over 6 s, the status names the part within 10 s, and every chain is whole again while the fault lasts. These are the worst figures of about 70 such episodes,
 on a shared machine at load averages of 20 to 340.
 

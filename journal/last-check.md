@@ -55,4 +55,4 @@ Two probes failed by their own mistakes. One took a drive that had been recognis
 ## A test that had become weaker
 
 The simulator gained an operator, who trusted whatever the planner called unproven. A planner that wrongly ignored a witness would thus have been rescued. Now a chain whose witness is back gets no help, and 60,000 seeds pass.
-Trying it with no operator at all, where no drive had been destroyed, stuck 20 seeds of 10,000. In the three that we traced, a chain was down to one copy when the power failed. [The guide](../docs/operations.md#when-chains-wait-after-a-power-cut) had not mentioned that case.
+Trying it with no operator at all, where no drive had been destroyed, stuck 20 seeds of 10,000. In the three that we traced, a chain was down to one copy when the power failed. [The guide](../docs/recovery.md#when-chains-wait-after-a-power-cut) had not mentioned that case.

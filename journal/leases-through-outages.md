@@ -1,9 +1,10 @@
 # Leases through outages of etcd, the managers and meta
 
+**State.** The part of the chains and the manager is in the product, behind [the shut gate](gates.md) `LeasesThroughOutages`. The hosts' and meta's part, and `catena confirm-off`, are only in commit `900dbf0b`.
+There, reads stalled for 2 s when the fleet's manager died, and [thousands of hosts overloaded the referees](overloaded-referees.md).
+
 **Summary.** Reads stopped 2 s after the last manager failed, and 10 s after the last meta server, because both kinds of lease ran out. Now a chain's members prove its version to each other, and
 hosts extend their leases through the members of two chains. Neither protocol stores anything, or sends anything while the leaders answer.
-
-**State.** This entry describes commit `3c45cc8b`, where its figures were measured. The part of the chains, the referees and the manager is in the product, behind [the shut gate](gates.md) `LeasesThroughOutages`. The part of hosts, meta and restores is only in that commit. The manager no longer takes [a refused connection](bugs/rejected-connection-counts-as-a-stopped-server.md) for a stopped server.
 
 ## Members: promises
 
@@ -27,10 +28,10 @@ A request carries the whole chain. Otherwise a manager that died between two gra
 | Heirs, and the moment until which a leaver was current | Safe. A write under promises passes every member of its version |
 | `discard` | Safe. It needs a full chain whose members the manager hears |
 | `trust` of a drive that is no holder, and `abandon` | **Unsafe.** They now wait until one holder has stopped, and then for its last promise |
-| `restore volume`, which waited 2.5 s for every server to learn of the new era | **Unsafe.** It now needs one holder of each chain to have heard, and that one gives no promise to a member that has not |
+| `restore volume`, which waited 2.5 s for every server to learn of the new era | **Unsafe.** It now needs one holder of each chain to have heard, and that one gives no promise to a member that has not. It waits so before it surveys the chains, and again after it has announced doubts |
 | `restore table --without` | The operator says that those servers are gone |
 
-Making those orders wait out the whole hour was rejected, because they are needed in a hurry. A refused connection shows that a process has exited. Otherwise the operator says so, with `catena confirm-off`.
+Making those orders wait out the whole hour was rejected, because they are needed in a hurry. The operator says that the servers are off, with `catena confirm-off`. At first a refused connection counted too, but [a firewall can refuse one](bugs/rejected-connection-counts-as-a-stopped-server.md).
 
 ## Hosts: extensions
 
@@ -44,14 +45,20 @@ A host cannot tell a dead meta leader from one that it alone has lost. Something
 
 The price of storing nothing is two rules: a new member must wait 8.4 s before it answers meta, and a host whose lease has had a gap accepts only the chain versions that it knew before.
 
-Two more things stopped a job with valid leases. Neither was in the design:
+One more thing stopped a job with valid leases, which only a real mount showed: **every `open` waited.** The kernel fetches each directory's attributes to check its mode, and a directory's times are leased for one second.
+While there is no leader, the mount looks at the caller, and gives an `open` for reading the leased mode. A `stat` of a path still waits, since it may be for the directory itself.
 
-- **The background commit**, every 5 s, ended an owner's right to buffer, so its next write waited for meta. An owner that is still writing now keeps that right.
-- **Every `open`** waited, which only a real mount showed. The kernel fetches each directory's attributes to check its mode, and a directory's times are leased for one second.
-  While there is no leader, the mount looks at the caller, and gives an `open` the leased mode. A `stat` of a path still waits, since it may be for the directory itself.
+That made some callers unkillable. They used to wait in that first request. Now they reached the lookup of a name that is not leased, and the kernel makes a second caller wait for the first one's lookup, deaf to signals.
 
-A third showed only in the first run of ten minutes: **writers stopped after 41 MiB**, when their grants of room ran out. The guess had been that a grant is always gigabytes, but it is a small part of the free space.
-Writing on without a grant would let a full drive drop writes that had returned. So each poll now also brings the host's share of what meta could still promise, which it uses only while no leader answers.
+| Attempt | Result |
+|---|---|
+| Let through only a caller whose whole path is leased | Rejected on paper. The mount cannot follow a symbolic link that leads into it from outside, and data sets are often reached so |
+| Answer the lookup with `ESTALE`, and hold the repeated call | Rejected on paper. The kernel repeats a call only once, and other races need that |
+| Hold a caller whose path has a name that is being looked up | An existing test failed. Callers that were waiting when the leader was given up all went on at once, before any lookup had begun |
+| **The same, and callers whose next name is unknown take turns** | Chosen (`crates/mount/src/adapter/searches.rs`) |
+
+**Writers still wait for meta**, at their next commit or when their grant of room runs out. Commit `3c45cc8b` lets an owner go on buffering, with a share of the free space that each poll brings.
+That is not in the product: it spends room that no leader has checked, perhaps after the manager has stopped withholding it.
 
 An existing test found a rule that had relied on leases ending. A writer gives the manager 6 s to replace a full member, and the `Unavailable` of an ended lease used to restart that time.
 With promises, **overwrites got `ENOSPC` while the manager was frozen**. A head without the manager's own lease now answers `Unavailable` in place of `NoSpace`.
@@ -64,19 +71,28 @@ With promises, **overwrites got `ENOSPC` while the manager was frozen**. A head 
 | Extensions, with restarts of the referees | 1,595,000 | 4 |
 
 The first search let every drive ask for promises, and had not ended after six minutes. A promise can only hold its giver back, so one asker is enough.
-The seeds from 9,000,000,000 run the real planner, and the workloads `outage` and `estranged` of the file simulator run the real client and meta.
+The seeds from 9,000,000,000 run the real planner. Meta's rules have two more planted bugs, which `crates/meta/src/volume/tests/extensions.rs` catches.
 
 The seeds found no wrong answer, and two stalls that remain. A chain that is being reordered when the managers fail holds its writes until one returns. And a join that goes live just after an outage
 waits up to a second for the promises to end. A first check limited every stall to 300 ms, and failed on the simulated clients' own pauses. It now forbids any refusal instead.
 
 ## Ten minutes
 
-`CATENA_OUTAGE_SECONDS=600` on `testing/regressions/test_control_outages.py`, with a debug build and three servers on three shared cores. Three jobs run on one host: through the mount, `catena run` and Python.
-Every 0.8 s, each reads 1 MiB and writes 128 KiB. Every byte is checked.
+Two of etcd's three members, both managers and both meta servers were killed together, 15 s into a run of 630 s, and started again after 600 s. It was one run of a release build, with three servers and two mounts without a cache.
+Its four cores were also compiling and running tests.
 
-| Down | Steps of each job | Longest step |
-|---|--:|--:|
-| Two of etcd's three members | 728 to 746 | 1.34 s |
-| Both meta servers | 721 to 747 | 1.12 s |
+    catena bench train MOUNT MOUNT --gibps 0.03 --data 256M --shards 4 --size 1M --hosts 2 --loaders 2 --checkpoint-size 0 --append-every 100000 --seconds 630
 
-The benchmark's training job has not been run through an outage, nor has any cluster of more than one machine.
+| Accelerators busy | Reads, all checked | Median read | Longest read | Longest stall of a step |
+|--:|--:|--:|--:|--:|
+| 97.7% | 18,984 | 4.7 ms | 1.9 s | 1.3 s |
+
+Three quarters of those reads opened their shard first. The job has no checkpoints and no log, because writers wait for meta. The first attempt measured nothing: the outage began during the warm-up, whose last `fsync` waited it out.
+`CATENA_OUTAGE_SECONDS=600` makes `testing/regressions/test_control_outages.py` last as long. No cluster of more than one machine has been run through an outage.
+
+## What the existing tests showed
+
+- **Python's `open` still waits**, because its walk fetches the root's times. Files that are open already are read.
+- **A silent host now expires only while a referee answers.** A test that froze a cluster's only server, and waited for a dead host's file, hung. Such tests already let meta skip its witnesses, and that meta now gives no tokens.
+  In production it could not have committed the expiry without those servers either.
+- **Killing meta no longer ends a host's lease.** Four tests relied on that, and now also keep the host from the referees, or wait for its expiry.

@@ -1,7 +1,7 @@
 # Older terms
 
 Entries keep the words of their day. Many of those words were the project's own, and some had several meanings, so the code
-and the documents now use the usual ones. [The glossary](../docs/glossary.md) defines them. Renaming changed no stored bytes:
+and the documents now use the usual ones. [Terms](../crates/TERMS.md) defines them. Renaming changed no stored bytes:
 a few file contents and etcd keys, such as `founding` and `office/pulse`, keep the old spelling.
 
 | Older entries say | The code now says |

@@ -1,6 +1,6 @@
 # The outside check, up to 01a14f72
 
-**Summary.** These are the runs of [the outside check](../docs/promises.md#the-outside-check) while the bugs of `ad02260` were being fixed.
+**Summary.** These are the runs of [the outside check](../testing/promises.md#the-outside-check) while the bugs of `ad02260` were being fixed.
 The promises that it found broken fell from 25 to between 8 and 18, depending on the machine's load.
 
 | Commit | Seed | Calls | Faults | Promises that held | Broken | Not exercised |
@@ -35,7 +35,7 @@ In the last run, also on an overloaded machine, a write to a mapped file stalled
 | A `splice` returned bytes past the end of a file that another host had just shortened. | 0, 0, 1 | [Known issue](bugs/sendfile-gives-zeros-past-the-end.md) |
 | An `RWF_NOAPPEND` write through io_uring was appended. | 0, 0, 1 | [Known issue](bugs/noappend-write-is-appended.md) |
 | A healthy host's sync gave `EIO`, after an appending host had died together with meta. | 0, 0, 1 | [Known issue](bugs/healthy-host-hears-of-another-hosts-loss.md) |
-| After a power cut, a chain's only surviving member served nothing without an operator. | 1, 1, 1 | Intended: [it cannot prove that it is current](../docs/operations.md#when-chains-wait-after-a-power-cut) |
+| After a power cut, a chain's only surviving member served nothing without an operator. | 1, 1, 1 | Intended: [it cannot prove that it is current](../docs/recovery.md#when-chains-wait-after-a-power-cut) |
 | A rename gave `ENOENT`, where the check expects `EIO`. | 1, 1, 1 | The check assumes that an earlier rename succeeds, which now [reports the lost writes](bugs/sync-ignores-other-hosts-writes.md) |
 
 A later run, with seed 62999, made 387,308 calls under 107 faults. 78 promises held, 6 were broken and 32 were not exercised.

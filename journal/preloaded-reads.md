@@ -4,7 +4,7 @@
 Under `catena run`, the mount fills a shared window of 512 KiB step by step, while the rest of the answer waits in the socket. The library copies from there,
 and serves small calls with no request. The mount keeps every connection, so hedging and retries are the chunk client's own.
 
-**State.** The library is only in commit `3c45cc8b`, which this entry describes. The chunk client's requests that are sent ahead are in the product, and have no caller yet. Lending sockets to callers is left out for good, for the reasons in the table below.
+**State.** This entry describes commit `3c45cc8b`. [A safe library](safe-library.md) says what commit `900dbf0b` kept of it: neither its mappings nor its `read`. The product has no such library. Lending sockets to callers is left out for good, for the reasons in the table below.
 
 These runs had twelve readers, three mounts and three servers on four cores, beside other load, with `from-drives`' cluster and a corpus of 1 GiB. Each figure is one run, in GiB/s.
 They rank the steps, and differences under 15% are noise.
@@ -32,7 +32,7 @@ The last two columns differ only in the library.
 | Mapped samples alone | 3.2, 3.2, 3.4 | 3.5, 3.8, 3.7 | 6.4, 6.8, 6.7 |
 
 The medians are 1.56 and 1.33 times the release's, against targets of 2.5 and 1.4. **The library gains nothing on whole reads**, which stop near 10 GiB/s on both paths.
-A later entry traces that limit to the memory, and widens the window. On another, loaded machine, 32 readers got 11.6 GiB/s and 96 got 13.4.
+[A later entry](memory-crossings.md) traces that limit to the memory, and widens the window. On another, loaded machine, 32 readers got 11.6 GiB/s and 96 got 13.4.
 There the copy out of the window cost nearly as much as the copy out of the socket (5.2% and 5.8% of all time), so the small window saves less than we expected.
 The two threads run on different cores, and the caller's buffer is cold. Keeping them on one core is untried.
 

@@ -49,7 +49,7 @@ no such rename is left. If an older node has pages, the mount then gives it the 
 It repeats a call only once, so no second `open` is sent back while the first is being repeated.
 
 This does not help a file that has no pages yet when it is opened again. Sending back every `open` of a file that is merely open would cover that, but a file that another
-host keeps renaming could then give `ESTALE` to programs that map nothing. Such a file keeps two nodes, and a `write` through one drops the pages of the other. [Semantics](../docs/semantics.md#what-fuse-limits) lists what remains.
+host keeps renaming could then give `ESTALE` to programs that map nothing. Such a file keeps two nodes, and a `write` through one drops the pages of the other. [Semantics](../crates/mount/README.md#what-fuse-limits) lists what remains.
 
 ## Tests
 

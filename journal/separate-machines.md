@@ -23,7 +23,7 @@ Five servers of two drives, with three etcd members, two managers and two metas 
 ## Every promise, checked from outside
 
 The ledger predates two changes that a power cut could expose: one copy of new data goes through the page cache, and shared appends return before
-they are durable. So a tester who had read none of the system ran [`catena-test record-remote`](../docs/promises.md#on-separate-machines) on eight VMs with Linux 7.3.
+they are durable. So a tester who had read none of the system ran [`catena-test record-remote`](../testing/promises.md#on-separate-machines) on eight VMs with Linux 7.3.
 Six of 2 cores were storage servers with two drives, and three of those also ran etcd, a manager and a meta. Two of 8 cores each ran a witness:
 three mounts, three Python processes, nine workloads and the main job. The servers were 55 to 100% busy, so stalls here are not the best case.
 

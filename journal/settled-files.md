@@ -4,7 +4,7 @@
 Now the surviving members serve each chunk whose file's last write they had at least 35 s before the cut. Such a chunk is *settled*.
 The chain's state does not change, and it takes no writes, so nothing has to be undone if the drive returns. Reads on other chains cost one more byte.
 
-**State.** This entry describes commit `3c45cc8b`, where its figures were measured. The part of the drives, the manager and the chunk client is in the product, behind [the shut gate](gates.md) `SettledFiles`. Meta's part is only in that commit.
+**State.** This entry describes commit `3c45cc8b`, where its figures were measured. The part of the drives, the manager and the chunk client is in the product, behind [the shut gate](gates.md) `SettledFiles`. Meta's part is only in that commit and in `900dbf0b`.
 
 ## The options
 

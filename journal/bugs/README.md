@@ -7,12 +7,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [An overwrite that outlasts its lease keeps the old times](overwrite-across-a-lost-lease-keeps-the-old-times.md) | wrong answer |
-| [`sendfile` gives a modified page's old bytes while the serving process is frozen](sendfile-takes-a-modified-page-of-a-frozen-mount.md) | wrong answer |
-| [An asynchronous read can end early behind a starved caller, or after its host's own snapshot](size-lags-behind-a-starved-caller-or-a-snapshot.md) | wrong answer |
+| [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
+| [A log that 3,000 hosts append to overloads meta, which then expires live hosts](log-of-thousands-of-hosts-overloads-meta.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [`syncfs` stopped succeeding after a crash, on an emulated Linux 6.1](syncfs-stalled-on-an-emulated-kernel.md) | hang |
@@ -36,7 +35,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [`sendfile` gives zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
+| [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
@@ -287,6 +286,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After `catena accept --all`, a closed file that lacks bytes can be renamed with no error](closed-file-with-lost-bytes-can-be-published.md) | wrong answer |
 | [`copy_file_range` copied part of one write](copy-had-part-of-a-write.md) | wrong answer |
 | [`copy_file_range` tears chunks if its target has ever been mapped](copy-into-a-once-mapped-file-tears-chunks.md) | wrong answer |
+| [The copy of a snapshot's chunk escaped the doubt on its original](copy-of-a-frozen-chunk-escaped-a-doubt.md) | wrong answer |
 | [One create was applied twice](create-is-applied-twice.md) | wrong answer |
 | [An `open` with `O_CREAT` can be given a file that has been removed](creating-open-can-get-a-removed-file.md) | wrong answer |
 | [An asynchronous read can have a file's new bytes and its old length](cut-read-mixes-new-bytes-with-an-old-length.md) | wrong answer |
@@ -345,6 +345,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An old copy that is ahead of the other members hides the rollback](old-copy-that-is-ahead-hides-a-rollback.md) | wrong answer |
 | [An older release's `catena trust` made a cluster serve old bytes](old-trust-command-vouches-for-drives.md) | wrong answer |
 | [A host's own append lay past a false end of file](overtaken-append-was-hidden-from-its-host.md) | wrong answer |
+| [An overwrite that outlasts its lease keeps the old times](overwrite-across-a-lost-lease-keeps-the-old-times.md) | wrong answer |
 | [`getcwd` gives `ENOENT` after a rename on its own host](own-rename-beside-a-lookup-breaks-getcwd.md) | wrong answer |
 | [A follower's own write kept it from raising the remembered size](own-write-hid-another-hosts-growth.md) | wrong answer |
 | [A file's owner counted too few blocks after `fallocate`](owner-counted-too-few-blocks.md) | wrong answer |
@@ -379,8 +380,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`lseek` to the end gave the size from before another host's truncate](seek-to-the-end-gave-an-old-size.md) | wrong answer |
 | [A size that another host had seen disappeared](seen-size-disappears.md) | wrong answer |
 | [`sendfile` and `splice` gave zeros past the end with no second caller](sendfile-gave-zeros-with-no-second-caller.md) | wrong answer |
+| [`sendfile` gave zeros past the end, beside a page fault and a punch](sendfile-gives-zeros-beside-a-fault-and-a-punch.md) | wrong answer |
 | [`sendfile` and `splice` give zeros past the end of a file](sendfile-gives-zeros-past-the-end.md) | wrong answer |
+| [`sendfile` gave a modified page's old bytes while the serving process was frozen](sendfile-takes-a-modified-page-of-a-frozen-mount.md) | wrong answer |
 | [Overwrites of a shared file changed neither `mtime` nor `ctime`](shared-overwrites-leave-the-times-unchanged.md) | wrong answer |
+| [An asynchronous read could end early behind a starved caller, or after its host's own snapshot](size-lags-behind-a-starved-caller-or-a-snapshot.md) | wrong answer |
 | [The size of another host's slice outlasted this host's truncate](size-of-a-slice-undid-a-truncate.md) | wrong answer |
 | [The remembered size was raised before a starved truncate had lowered it](size-raised-before-a-starved-truncate.md) | wrong answer |
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
@@ -388,6 +392,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A slow raise of the remembered size could hide a smaller size that the kernel had learned since](slow-raise-hid-a-smaller-size.md) | wrong answer |
 | [`splice` ended early after another host's truncate had returned](splice-ended-early-after-a-truncate.md) | wrong answer |
 | [A read of over 16 MiB that reaches a bad chunk returns a short count](split-read-hides-a-later-error.md) | wrong answer |
+| [A supervisor that was short of cores paused a frozen mount's mappers too late](starved-supervisor-paused-too-late.md) | wrong answer |
 | [`stat` ignored preallocated space, so `rsync` left files a byte too long](stat-ignored-preallocated-space.md) | wrong answer |
 | [`stat` reports the present time while a host may be buffering a slice](stat-invents-the-times-of-a-sliced-file.md) | wrong answer |
 | [A `stat` gave the old size while a growing truncate's caller waited for a core](stat-misses-an-answered-truncate.md) | wrong answer |
@@ -500,6 +505,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A large failure can abort every manager in turn](large-batch-aborts-each-manager.md) | hang or crash |
 | [Two hosts' large writes and write-backs waited for each other](large-writes-and-write-backs-deadlocked.md) | hang or crash |
 | [A load from a mapping never ended while commits were slow and other hosts wrote the file](late-grants-starved-a-mapped-read.md) | hang or crash |
+| [A loader got `SIGBUS` from a finished file during an outage of meta](loader-gets-sigbus-in-an-outage-of-meta.md) | hang or crash |
 | [A log without pages aborted the server](log-without-pages-aborted-the-server.md) | hang or crash |
 | [One logged write to a damaged page closes the whole of a last copy](logged-write-prevents-a-salvage.md) | hang or crash |
 | [On a busy machine, a queue of 2,000 waiters for a lock all but stopped](long-lock-queue-stops-moving.md) | hang or crash |
@@ -551,6 +557,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A log that decoded but made no sense stopped each meta leader in turn](senseless-log-stops-each-meta-leader.md) | hang or crash |
 | [A server that listened on IPv6 could not reach etcd on IPv4](server-on-ipv6-could-not-reach-etcd.md) | hang or crash |
 | [A passing error at boot stops a server for good](server-stays-down-after-a-late-address.md) | hang or crash |
+| [Shared locks starve an exclusive one](shared-locks-starve-an-exclusive-one.md) | hang |
 | [A server's death kills a Python job that does not ignore `SIGPIPE`](sigpipe-kills-a-job-when-a-server-dies.md) | hang or crash |
 | [A slow link from a leader to etcd left no leader](slow-link-to-etcd-left-no-leader.md) | hang or crash |
 | [A slow read of a shared file never returned](slow-read-of-shared-file-never-returned.md) | hang or crash |
@@ -615,6 +622,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A meta failover forgets the promised room](failover-forgets-promised-room.md) | broken promise |
 | [Each meta failover restarted the wait for a dead host](failover-restarts-the-wait-for-a-dead-host.md) | broken promise |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
+| [Finalising gave up before the drives knew the new level](finalising-gave-up-before-the-drives-knew.md) | needless error |
 | [Adding another cluster's drive takes the server out of service](foreign-drive-takes-its-server-out.md) | broken promise |
 | [`catena forget` said that chains were being rebuilt, while they waited for `catena trust`](forget-hid-that-chains-wait.md) | broken promise |
 | [Writes were refused while a drive gave space back to its file system](free-space-dipped-during-a-punch.md) | broken promise |

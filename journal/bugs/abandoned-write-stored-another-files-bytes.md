@@ -12,6 +12,7 @@ We relied on the checksums to fail then. But all blocks of such records have the
 
 **Fix.** Writes, and the copies that a joiner gets, are copied into the socket. Only the answers to reads are still lent, because their memory is not reused without the reader's acknowledgement.
 Writes could keep their memory in the same way, but it comes from several pools and from the kernel's requests, and one missed path would bring the bug back.
+Since 0.5.0 [writes are lent again](../lent-writes.md), but only from memory whose owner gives its pages up unless the peer has answered. Any other memory is still copied.
 
 **Cost.** Three more copies of each byte that is written, one on the host and one on each of the first two members.
 The training job's checkpoint [fell from about 2.7 to 2.0 GiB/s](../cost-of-the-fixes.md) between the comparisons before and after this fix. We did not measure the fix alone.

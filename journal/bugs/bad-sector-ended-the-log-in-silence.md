@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** broken promise. **Area:** drives and chains.
 
-**How it showed.** It was found by comparing [the runbook](../../docs/operations.md#when-chains-wait-after-a-power-cut) with the code. Before `catena trust`, the operator checks that no server has
+**How it showed.** It was found by comparing [the runbook](../../docs/recovery.md#when-chains-wait-after-a-power-cut) with the code. Before `catena trust`, the operator checks that no server has
 printed "the log has a bad sector". A drive that had lost its last writes in that way passed the check. No release had this bug.
 
 **Found by.** A comparison of the runbook with the code; whose is not recorded.

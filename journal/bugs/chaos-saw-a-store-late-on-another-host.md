@@ -7,7 +7,7 @@ One host was in a store's `msync`, and loaded the new value. 38 ms later another
 
 **Found by.** A run of `catena-test chaos` that failed.
 
-**Cause.** The checker's. It took the first load of a value, on any host, as the time from which all hosts must see it. But [the semantics](../../docs/semantics.md#writing-through-a-mapping) promise a store
+**Cause.** The checker's. It took the first load of a value, on any host, as the time from which all hosts must see it. But [the semantics](../../crates/mount/README.md#writing-through-a-mapping) promise a store
 to its own host at once, and to the others only after `msync`. The previous release promised the same.
 
 The checker was nearly always satisfied, because a host reads the pages of a recently changed file as its [owner](../leased-pages.md#which-lease), and no other host then has any.

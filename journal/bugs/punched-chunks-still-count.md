@@ -19,7 +19,7 @@ A first attempt went by the zeros alone, so that it would work across hosts. A p
 
 **Cost.** A punch that completes a chunk reads it.
 Each punch of a whole chunk ends a write epoch, and drops the file's cached pages. The quota comes back a moment after the call returns.
-The chunks are deleted, as by a truncate. So [a restore](../../docs/operations.md#back-up-and-restore) of an earlier backup lists the file as damaged, and that range gives `EIO`, even if it has been written again.
+The chunks are deleted, as by a truncate. So [a restore](../../docs/recovery.md#restore-a-backup) of an earlier backup lists the file as damaged, and that range gives `EIO`, even if it has been written again.
 
 **Test.** `test_punches_of_half_a_chunk_each_give_back_the_quota_of_whole_chunks` is expected to fail with two hosts.
 For the fix: its other cases, `test_a_punch_of_a_chunks_end_leaves_the_zeros_before_it_allocated`, `test_a_punch_gives_back_the_quota_of_whole_chunks` and `test_chunks_that_are_written_again_after_a_punch_keep_their_bytes` in `testing/regressions/test_posix_gaps.py`, and `emptied_chunks_are_unbound_only_when_the_ownership_ends` in `crates/meta/src/volume/tests/writing.rs`.

@@ -25,7 +25,7 @@ was short of processor time. [Limits](../../docs/limits.md#stalls-that-exceed-th
   - A server died 3.1 s after another's link had become slow, and an append took 7.9 s, where the limit is 6 s. That run's logs were not kept. In a repeat that took 6.1 s, the link was taken out after 3.4 s,
     the dead server was evicted after 4.9 s, and the calls that had queued needed the rest.
     The first run's seed (804955) gave 6.3 s when it was run again. Before these fixes, the same pair of faults took up to 8.1 s.
-- **[The outside check](../../docs/promises.md#the-outside-check) broke the limits in 14 faults**, at a load of 330 to 715 on 32 cores. In the faults whose logs we read, dead servers were evicted and leaders replaced in under 3 s.
+- **[The outside check](../../testing/promises.md#the-outside-check) broke the limits in 14 faults**, at a load of 330 to 715 on 32 cores. In the faults whose logs we read, dead servers were evicted and leaders replaced in under 3 s.
   Every slow call was on a file that several hosts were using:
   - One `sendfile` of 2 MB took 11 s. The kernel sends it as 33 writes, and each [waits for the drives](../followed-sizes.md) if it extends a file that another host has open. Such a write then took 0.35 s. With no fault and less load, the call took 0.04 s alone and 0.7 s beside a reader.
   - A `splice` or a copy out of a mapping took up to 9.7 s, and one took 60 s, which began during a storm of faults. Other hosts' writes went on meanwhile, and each of those drops the pages that the call still needs.

@@ -107,7 +107,7 @@ def test_a_full_etcd_is_reported_and_the_guide_brings_it_back(lab: Lab, version:
 
     # The filler is now history, as if etcd had never been compacted.
     etcdctl(lab, urls, "del", "--prefix", "filler-", check=True)
-    section = (REPOSITORY / "docs" / "operations.md").read_text().split("# When etcd is full\n")[1]
+    section = (REPOSITORY / "docs" / "recovery.md").read_text().split("# When etcd is full\n")[1]
     recipe = textwrap.dedent(section.split("```")[1]).split("etcdctl.env\n")[1]
     lab.run("sh", "-ec", recipe, environment=environment)
     expect(

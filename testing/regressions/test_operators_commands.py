@@ -1,4 +1,4 @@
-"""The commands and procedures of docs/operations.md, on clusters that have faults."""
+"""The commands and procedures of docs/operations.md and docs/recovery.md, on clusters that have faults."""
 
 import fcntl
 import os

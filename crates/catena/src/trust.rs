@@ -25,7 +25,7 @@ pub struct Options {
     /// writes that they lack are lost
     // Lets chains serve without waiting for their missing drives; the gain was not measured. Off because only
     // an operator can say that the drives lost no writes. Give it when the status asks, after the checks in
-    // docs/operations.md. See journal/rolled-back-drives.md.
+    // docs/recovery.md. See journal/rolled-back-drives.md.
     #[arg(long)]
     drives_are_current: bool,
     /// Use whatever copies are up, even drives that left their chain while it went on taking writes. Those writes are

@@ -36,21 +36,21 @@ pub struct Options {
     pub mounts: Option<u16>,
     /// Run three etcd members, two managers and two metas, in place of one manager and one meta
     // Gives the leaders standbys; the gain was not measured. No reason for the default is recorded, but it
-    // needs the `etcd` program (docs/lab.md). Turn it on to test failovers, as in journal/lab.md.
+    // needs the `etcd` program (crates/lab/README.md). Turn it on to test failovers, as in journal/lab.md.
     #[arg(long)]
     pub etcd: bool,
     /// Volumes, each with its own metas and etcd members. All but the first appear as /volume-N [default: 1]
     #[arg(long, value_name = "N", conflicts_with = "chains_only")]
     pub volumes: Option<u16>,
     /// Give every drive this bandwidth, shared by reads and writes [default: unlimited]
-    // Makes drives on one disk behave like separate devices (docs/lab.md); the gain was not measured. No
+    // Makes drives on one disk behave like separate devices (crates/lab/README.md); the gain was not measured. No
     // reason for the default is recorded, but it slows the lab. Set it to measure what the drives limit, as
     // in journal/drive-queues.md.
     #[arg(long, value_name = "N")]
     pub drive_mibps: Option<u32>,
     /// Give every drive this size [default: whatever its file system has free]
     // Keeps the lab from looking larger than it is; the gain was not measured. No reason for the default is
-    // recorded. Set it to test full drives. No journal entry covers it; see docs/lab.md.
+    // recorded. Set it to test full drives. No journal entry covers it; see crates/lab/README.md.
     #[arg(long, value_name = "N")]
     pub drive_gib: Option<u32>,
     /// Give every storage server and every mount this much memory for its cache [default: the servers share a quarter

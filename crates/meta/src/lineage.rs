@@ -161,7 +161,7 @@ impl LineageGuard<'_> {
         anyhow::anyhow!(
             "volume {} exists, but this server's store {flaw}. Serving from it would destroy the files that it \
              lacks, so nothing has been touched. Start the server with the --store that the volume last used. If \
-             that is lost, see 'catena restore', and 'When a store is refused' in operations.md",
+             that is lost, see 'catena restore', and 'When a store is refused' in recovery.md",
             self.volume.0
         )
     }

@@ -205,7 +205,7 @@ impl Reader {
     pub fn check_whole(&self) -> anyhow::Result<()> {
         ensure!(
             self.first_read <= self.extent.first.max(self.compaction.needed_from.next),
-            "the volume's log lacks segment {}, so its store is damaged; see 'When a store is refused' in operations.md",
+            "the volume's log lacks segment {}, so its store is damaged; see 'When a store is refused' in recovery.md",
             self.first_read - 1
         );
         Ok(())

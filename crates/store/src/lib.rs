@@ -272,7 +272,7 @@ impl Scan {
             let Some(start) = checksum::verify(key, stored) else {
                 tracing::error!(
                     "the store has no intact copy of {}, so this process waits. Start any member of etcd that is down. If \
-                     none is, restore a backup with --replace: see 'Back up and restore' in operations.md",
+                     none is, restore a backup with --replace: see 'Restore a backup' in recovery.md",
                     key.escape_ascii()
                 );
                 tokio::time::sleep(PAUSE_AFTER_DAMAGE).await;

@@ -47,7 +47,7 @@ pub struct Room {
     /// What `available_bytes` leaves out for now, because a leader that has failed or is silent may have promised it.
     #[serde(default)]
     pub withheld_bytes: u64,
-    /// The claim's preallocated and wished bytes that no other volume can now take. 0.2.0 sends none.
+    /// The claim's preallocated and wished bytes that no other volume can now take.
     pub preallocated_bytes: Option<u64>,
     /// What `available_bytes` leaves out for other volumes' promises. Much of that comes back within seconds, because bytes
     /// that have just been stored count twice.

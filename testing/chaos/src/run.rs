@@ -38,7 +38,7 @@ pub struct Config {
     /// Leave out the partial failures and the other long faults, from strand on
     // Leaves a short run more time for the other faults; the gain was not measured. No reason for the default
     // is recorded, but it tests less. Turn it on only for short runs, as CI does. journal/chaos.md covers
-    // those faults, but not this flag; see docs/promises.md.
+    // those faults, but not this flag; see testing/promises.md.
     #[arg(long, conflicts_with = "faults")]
     pub no_partial: bool,
     /// Hit only these of storage, manager, meta, etcd and mount [default: all that have a spare]

@@ -169,7 +169,6 @@ fn withdraw(inode: &Inode, ticket: &Ticket, serial: Serial, length: usize) -> Re
     };
     match inode.session.withdraw(ticket, operation) {
         Ok(Reply::Appended { offset }) => Ok(offset),
-        // An earlier release of meta keeps the record.
         Ok(_) => Err(meta::Error::Unfinished.into()),
         Err(error) if error.is(meta::Error::Withdrawn) => {
             forget_record(inode, serial);

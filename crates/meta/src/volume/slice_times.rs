@@ -1,8 +1,7 @@
 //! The times of a file whose writers buffer under [range leases](super::range_leases).
 //!
 //! Such a write tells meta nothing. So a `stat` first asks each holder when it last wrote, and sets the file's times to the present if an
-//! answer is new. Holders' clocks are only compared for equality. A holder that is slow to answer, or of an older release, is taken
-//! to have written.
+//! answer is new. Holders' clocks are only compared for equality. A holder that is slow to answer is taken to have written.
 //!
 //! Nothing here is stored, so a new leader sets the times once more.
 

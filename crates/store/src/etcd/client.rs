@@ -51,7 +51,7 @@ pub const CERTIFICATE_FILE: &str = "cert.pem";
 /// Current versions of etcd let no other role compact, or ask for the size.
 pub const GRANT_ROOT: &str =
     "give the user that our certificate names the role root: `etcdctl user grant-role catena root`";
-pub const RECOVER_SPACE: &str = "see 'When etcd is full' in operations.md";
+pub const RECOVER_SPACE: &str = "see 'When etcd is full' in recovery.md";
 
 /// The addresses of an etcd cluster's members, and the credentials for them.
 pub struct Cluster {

@@ -60,7 +60,7 @@ async fn report_while_damaged(role: Weak<Role>, member: usize, key: Range) {
     while let Some(role) = role.upgrade() {
         let url = role.client.urls()[member];
         let text = format!(
-            "the database of etcd's member at {url} is damaged; see 'Replace a member of etcd' in operations.md"
+            "the database of etcd's member at {url} is damaged; see 'Replace a member of etcd' in recovery.md"
         );
         conditions::raise(DAMAGED, Health::Warning, text);
         tokio::time::sleep(CHECK_INTERVAL).await;

@@ -72,7 +72,7 @@ fn check_none_is_ahead(urls: &[&str], own: &Answers, agreed: &Answers) -> anyhow
         ensure!(
             answer.as_ref().is_none_or(|answer| answer.header.revision <= revision),
             "etcd is an old copy of itself: its member at {url} has writes that the others have lost. Nothing has \
-             been changed. Rebuild etcd from that member, as 'Recover etcd from one member' in operations.md says"
+             been changed. Rebuild etcd from that member, as 'Recover etcd from one member' in recovery.md says"
         );
     }
     Ok(())
@@ -106,6 +106,6 @@ fn warn_of_missing(urls: &[&str], compared: &Answers) {
     tracing::warn!(
         "etcd may have restarted, and its member at {missing} has not returned. It may have writes that the others lost, so \
          this server waits. Start that member, or if it is gone for good, run 'etcdctl member remove' on it. If it \
-         runs and does not answer, see 'Recover etcd from one member' in operations.md"
+         runs and does not answer, see 'Recover etcd from one member' in recovery.md"
     );
 }

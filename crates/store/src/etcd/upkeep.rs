@@ -127,7 +127,7 @@ pub async fn watch_members(role: Weak<Role>) {
             urls => {
                 let text = format!(
                     "etcd does not answer at {urls}, so another failure may stop the cluster; start that member, or see \
-                     'Replace a member of etcd' in operations.md"
+                     'Replace a member of etcd' in recovery.md"
                 );
                 conditions::raise(MEMBER_DOWN, Health::Warning, text);
             }
@@ -201,7 +201,7 @@ async fn find_alarm(client: &Client, member: usize) -> Finding {
         }
         Some(_) => Finding::Trouble(
             "a member of etcd is damaged (alarm CORRUPT), so calls wait; replace the member that `etcdctl alarm list` \
-             names, as operations.md says, and run `etcdctl alarm disarm`"
+             names, as recovery.md says, and run `etcdctl alarm disarm`"
                 .into(),
         ),
     }
