@@ -1,6 +1,7 @@
 //! The members' side of a resync: the tail lists its chunks, and members send copies. They keep no state for this.
 
-use catena_types::{ChunkId, Member, Version};
+use catena_types::sabotage::Bug;
+use catena_types::{ChunkId, ChunkState, Member, Version};
 
 use crate::propagate::Pending;
 use crate::replica::Step;
@@ -64,7 +65,7 @@ impl Replica {
         // an unreconciled replica that is not yet live is an old copy, whose orphan the chain may have dropped long ago.
         let is_unreconciled = self.chain.unreconciled.contains(&joiner.target);
         let wanted_orphan =
-            orphan.filter(|&it| is_unreconciled && is_live && !is_fenced_off(step, chunk, it));
+            orphan.filter(|&it| is_unreconciled && is_live && !self.is_fenced_off(step, chunk, it));
         if is_unreconciled && have.max(wanted_orphan) > committed.max(pending) {
             return self.send(step, joiner, Message::Behind { nonce, chunk });
         }
@@ -102,13 +103,17 @@ impl Replica {
     fn is_fit_source(&self) -> bool {
         self.installing.is_empty() && !self.per_version.broken
     }
-}
 
-/// Whether the chunk's file has been fenced on one copy since `orphan`. The member that took the fence had settled all
-/// of the file's writes that had reached it. The heirs were away and may have staged others, which must not land now.
-///
-/// A fence on two copies does not count. It leaves no heirs behind, and may have followed the loss of acknowledged writes.
-fn is_fenced_off(step: &mut Step, chunk: ChunkId, orphan: Version) -> bool {
-    let fence = step.index.state(ChunkId::fence_of(chunk.inode));
-    fence.is_some_and(|fence| fence.is_fence_on_one_copy() && fence.version > orphan)
+    /// Whether the chunk's file has been fenced on one copy since `orphan`. The member that took the fence had settled all
+    /// of the file's writes that had reached it. The heirs were away and may have staged others, which must not land now.
+    /// Commits are recorded lazily, so after a power cut an acknowledged fence may be an orphan itself.
+    ///
+    /// A fence on two copies does not count. It leaves no heirs behind, and may have followed the loss of acknowledged writes.
+    fn is_fenced_off(&self, step: &mut Step, chunk: ChunkId, orphan: Version) -> bool {
+        let fence = ChunkId::fence_of(chunk.inode);
+        let staged = self.pending.get(&fence).filter(|_| !Bug::StagedFenceIgnored.is_on());
+        let rules_out = |fence: &ChunkState| fence.is_fence_on_one_copy() && fence.version > orphan;
+        staged.is_some_and(|it| rules_out(&it.state))
+            || step.index.state(fence).as_ref().is_some_and(rules_out)
+    }
 }

@@ -13,8 +13,8 @@ macro_rules! bugs {
         }
 
         impl Bug {
-    /// Those that a test of the planner or of a volume plants for itself.
-    pub const FOR_MODEL_TESTS: &[Self] = &[Self::SharedLocksOvertake, Self::SharedLocksPauseForEver, Self::SilentChainTakenForStopped, Self::LastPromisesNotAwaited, Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
+    /// Those that a test of a chain, of the planner or of a volume plants for itself.
+    pub const FOR_MODEL_TESTS: &[Self] = &[Self::StagedFenceIgnored, Self::SharedLocksOvertake, Self::SharedLocksPauseForEver, Self::SilentChainTakenForStopped, Self::LastPromisesNotAwaited, Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
 
             pub const ALL: &[Self] = &[$(Self::$name,)*];
         }
@@ -32,6 +32,8 @@ bugs! {
     NoDuplicateCheck,
     /// The head ignores a file's fence.
     NoFenceCheck,
+    /// A fence whose commit a power cut has lost does not rule out the writes that only heirs have staged.
+    StagedFenceIgnored,
     /// A new head numbers its writes as the first head did.
     ReusedVersion,
     /// A dirty read is answered with the local committed version.

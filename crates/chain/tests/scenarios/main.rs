@@ -342,6 +342,41 @@ fn a_write_that_only_an_heir_has_staged_does_not_land_after_a_fence_on_one_copy(
     }
 }
 
+#[test]
+fn a_fence_on_one_copy_holds_although_a_power_cut_has_lost_its_commit() {
+    let mut rig = chain_holding("old");
+    rig.hold = |envelope| matches!(envelope.message, Message::Stage(_));
+    rig.put((1, 2), CHUNK, "new");
+    rig.network.clear();
+    rig.release();
+    rig.restart(0);
+    rig.publish(&[2], None, &[]);
+    submit_fence(&mut rig, CHUNK.inode, 2);
+    let (fence, drive) = (ChunkId::fence_of(CHUNK.inode), &mut rig.drives[2]);
+    drive.staged.insert(fence, drive.committed.remove(&fence).unwrap());
+    rig.restart(2);
+
+    // The old head asks about its write before the member has committed the fence again.
+    rig.drives[2].is_stalled = true;
+    rig.chain.unreconciled = vec![TargetId(0)];
+    rig.publish(&[2], Some((0, Live)), &[]);
+    rig.pass(SECOND);
+    rig.drives[2].is_stalled = false;
+    rig.pass(SECOND);
+    assert_eq!(rig.notes(0), [Note::CaughtUp]);
+    rig.chain.unreconciled.clear();
+    rig.publish(&[2, 0], None, &[]);
+    assert_eq!([rig.read(0), rig.read(2)], [data("old"), data("old")]);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "Ahead")]
+fn ignoring_a_staged_fence_is_caught() {
+    sabotage::Bug::StagedFenceIgnored.plant();
+    a_fence_on_one_copy_holds_although_a_power_cut_has_lost_its_commit();
+}
+
 fn submit_fence(rig: &mut Rig, inode: InodeId, epoch: u64) {
     let (request, floor) = (RequestId { client: ClientId(2), sequence: epoch }, Version::default());
     let (chunk, operation, part) = (ChunkId::fence_of(inode), Operation::Fence, Default::default());
