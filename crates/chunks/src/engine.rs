@@ -48,6 +48,8 @@ pub struct Engine {
     pending_inline: Mutex<PendingInline>,
     /// Held while space is allocated in the file system, or given back to it.
     pub growing: Mutex<()>,
+    /// Held while freed space is on its way from the catalog to the allocator, so that a write which needs it waits for it.
+    pub reclaiming: Mutex<()>,
     /// The chain of each call of [`crate::Drive::overdrawing`] that is running.
     pub overdrawing: Mutex<Vec<ChainId>>,
     pub log_wakeup: Wakeup,
@@ -120,6 +122,7 @@ impl Engine {
             log,
             newest,
             growing: Mutex::default(),
+            reclaiming: Mutex::default(),
             overdrawing: Mutex::default(),
             log_wakeup: Wakeup::default(),
             space_wakeup: Wakeup::default(),

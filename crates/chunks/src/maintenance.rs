@@ -263,6 +263,7 @@ impl Engine {
     }
 
     pub fn reclaim(&self) {
+        let _reclaiming = self.reclaiming.lock();
         let runs = self.catalog.lock().reclaim();
         for run in runs {
             self.data.cache.forget(&run);
