@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -29,7 +30,14 @@ def starved_after(
     """
     is_answered, tell = os.pipe()
 
+    def compute() -> None:
+        while True:
+            sum(range(300_000))
+            time.sleep(0.03)
+
     def call() -> None:
+        # The time that the rest of its process gets says nothing about the thread.
+        threading.Thread(target=compute, daemon=True).start()
         with contextlib.suppress(PermissionError):
             change()
         os.write(tell, b"x")

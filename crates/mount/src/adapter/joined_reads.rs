@@ -98,7 +98,10 @@ impl Adapter {
         };
         let is_submitting = matches!(submission, Some(Submission::Pinning | Submission::QueueFull));
         if !is_synchronous(&part) && (seam.is_some() || (may_tear && submission.is_some())) {
-            return self.read_for_followers(part, Earlier { seam, alone }, is_submitting, call, memory);
+            // A wrong guess that a busy thread has sent all its parts would tear a chunk. A needless seam costs a repeated read.
+            let is_open =
+                is_submitting || (submission == Some(Submission::Busy) && split.limits.is_long(size));
+            return self.read_for_followers(part, Earlier { seam, alone }, is_open, call, memory);
         }
         self.leave_queue(&part, call);
         match alone {

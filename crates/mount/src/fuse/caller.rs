@@ -17,6 +17,7 @@ use rustix::thread::CapabilitySet;
 use super::abi::InHeader;
 use super::caller_memory::{CallerWrite, Source, Submission};
 use super::compat::{RawCall, Width};
+use super::computation::{Computation, USER_TICKS};
 use super::core_signals::shows_core_signal;
 use super::inspections::open_proc;
 use super::kernel_functions;
@@ -132,9 +133,17 @@ pub fn kernel_stack(thread: u32) -> io::Result<Option<String>> {
     Ok((was_asleep && !is_runnable(thread) && ProcessorUse::of(&directory(thread)) == used).then_some(stack))
 }
 
-/// Counts from the field after the thread's name, which may hold anything.
-fn stat_field(thread: u32, index: usize) -> Option<u64> {
-    read(thread, "stat").ok()?.rsplit_once(')')?.1.split_whitespace().nth(index)?.parse().ok()
+/// The places count from the field after the thread's name, which may hold anything.
+pub(super) fn stat_fields<const COUNT: usize>(thread: u32, places: [usize; COUNT]) -> Option<[u64; COUNT]> {
+    // Outside `task`, the times and the faults are those of the whole process.
+    let stat = read(thread, &format!("task/{thread}/stat")).ok()?;
+    let fields = stat.rsplit_once(')')?.1.split_whitespace();
+    let found = places.iter().map_while(|&place| fields.clone().nth(place)?.parse().ok());
+    Vec::from_iter(found).try_into().ok()
+}
+
+fn stat_field(thread: u32, place: usize) -> Option<u64> {
+    stat_fields(thread, [place]).map(|[field]| field)
 }
 
 /// Whether the thread belongs to this process.
@@ -207,13 +216,12 @@ impl AnsweredCall {
 
     /// True only if the thread is seen to have left that call, whose remaining waits are all for pages.
     pub fn has_returned(&self) -> bool {
-        const USER_TIME: usize = 11;
         let thread = self.thread;
         match ThreadState::of(&directory(thread)) {
             ThreadState::Asleep => true,
             _ if is_between_programs(thread) => true,
             ThreadState::Runnable => {
-                let ticks = stat_field(thread, USER_TIME);
+                let ticks = stat_field(thread, USER_TICKS);
                 ticks.zip(*self.user_ticks.get_or_init(|| ticks)).is_some_and(|(now, first)| now > first + 1)
             }
             ThreadState::Blocked => {
@@ -294,7 +302,7 @@ fn poll_system_call(
     polls: usize,
     to_native: impl Fn(RawCall) -> Poll<RawCall>,
 ) -> Poll<Option<SystemCall>> {
-    let (mut first_run_time, mut pause) = (None, MIN_POLL_INTERVAL);
+    let (mut computation, mut pause) = (None, MIN_POLL_INTERVAL);
     for _ in 0..polls {
         match read(thread, "syscall") {
             Ok(line) if line.starts_with("running") => {}
@@ -303,13 +311,16 @@ fn poll_system_call(
                 return call.map_or(Poll::Ready(None), |call| to_native(call).map(interpret).map(Some));
             }
         }
-        let Some(run_time) = run_time(thread) else { return Poll::Ready(None) };
-        match first_run_time {
-            None => first_run_time = Some(run_time),
-            Some(first) if run_time.saturating_sub(first) > MAX_RUN_TIME_BEFORE_SLEEP => {
-                return Poll::Ready(Some(SystemCall::Computing));
-            }
-            Some(_) => std::thread::sleep(pause),
+        let is_computing = match &mut computation {
+            None => Computation::of(thread).map(|first| computation = Some(first)).map(|()| false),
+            Some(watched) => watched.is_seen().inspect(|&is_seen| {
+                if !is_seen {
+                    std::thread::sleep(pause);
+                }
+            }),
+        };
+        if is_computing != Some(false) {
+            return Poll::Ready(is_computing.map(|_| SystemCall::Computing));
         }
         pause = MAX_POLL_INTERVAL.min(pause + pause / 4);
     }

@@ -5,6 +5,7 @@ mod block_mount;
 pub mod caller;
 pub mod caller_memory;
 pub mod compat;
+pub mod computation;
 pub mod core_signals;
 mod deadline;
 mod device;

@@ -1,6 +1,6 @@
 //! Remembers where an asynchronous read was answered inside a chunk, although the kernel may not have sent all its parts.
 //!
-//! That happens when the kernel's queue is full, or the caller's pages are long overdue. A read that begins at such a *seam* may
+//! That happens when the kernel's queue is full, the caller's pages are long overdue, or it never sleeps. A read that begins at such a *seam* may
 //! be the next part. It fetches the bytes before the seam again with its own, and is refused if they have changed. So a file
 //! that does not change gives no error. The seams are in the recovery table.
 

@@ -9,7 +9,8 @@ use crate::fuse::{ThreadState, caller, is_linux_at_least};
 pub enum Submission {
     /// The kernel is seen to have queued any further parts.
     Finished,
-    /// The thread computes, or waits for something else in the kernel. It has probably gone on to other work.
+    /// The thread computes, or waits for something else in the kernel. It has probably gone on to other work, but
+    /// that is no proof, so a long read leaves a [seam](super::seams).
     Busy,
     /// The thread is waiting for room in the kernel's queue.
     QueueFull,
@@ -68,7 +69,13 @@ impl Activity {
                 _ if !has_stayed || state == ThreadState::Runnable => Self::Woken,
                 (_, "0") if *SHOWS_FUNCTIONS => Self::Woken,
                 (_, "0") => Self::Hidden,
-                (ThreadState::Blocked, _) => Self::Blocked,
+                // Pinning can also wait for the process's memory map, for free memory or for a hypervisor.
+                (ThreadState::Blocked, _) => match caller::kernel_stack(thread) {
+                    Ok(Some(stack)) if stack.contains("fuse_direct_IO") => Self::AwaitsPage,
+                    Err(_) if is_asynchronous => Self::AwaitsPage,
+                    Ok(None) => Self::Woken,
+                    Ok(Some(_)) | Err(_) => Self::Blocked,
+                },
                 _ => Self::Asleep,
             }
         }

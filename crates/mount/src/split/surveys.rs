@@ -12,6 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::submission::Activity;
 use crate::fuse::caller::{self, SystemCall};
+use crate::fuse::computation::Computation;
 
 /// Surveys take at most one part in this many of a core, and of the time of the calls that wait for them.
 const SHARE: u32 = 20;
@@ -105,8 +106,7 @@ pub struct Undecided(Vec<Watched>);
 struct Watched {
     thread: u32,
     group: i32,
-    /// How long it had run at the first look.
-    run_time: Option<Duration>,
+    computation: Option<Computation>,
 }
 
 impl Undecided {
@@ -116,7 +116,7 @@ impl Undecided {
         for process in ids_in("/proc")?.into_iter().filter(|&process| process != std::process::id()) {
             let Some(group) = process_group(process).filter(|group| groups.contains(group)) else { continue };
             let threads = ids_in(&format!("/proc/{process}/task"))?;
-            let watch = |thread| Watched { thread, group, run_time: caller::run_time(thread) };
+            let watch = |thread| Watched { thread, group, computation: Computation::of(thread) };
             found.extend(threads.into_iter().filter(|&thread| may_be_submitting(thread)).map(watch));
         }
         Some(Self(found))
@@ -134,16 +134,15 @@ impl Undecided {
                 break;
             }
             std::thread::sleep(POLL_INTERVAL);
-            self.0.retain(|it| !it.has_computed() && may_be_submitting(it.thread));
+            self.0.retain_mut(|it| !it.has_computed() && may_be_submitting(it.thread));
         }
         self.0.len() < count
     }
 }
 
 impl Watched {
-    fn has_computed(&self) -> bool {
-        let times = self.run_time.zip(caller::run_time(self.thread));
-        times.is_some_and(|(first, now)| now.saturating_sub(first) > caller::MAX_RUN_TIME_BEFORE_SLEEP)
+    fn has_computed(&mut self) -> bool {
+        self.computation.as_mut().and_then(Computation::is_seen) == Some(true)
     }
 }
 
