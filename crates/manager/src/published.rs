@@ -47,12 +47,10 @@ pub struct PageRequest {
     pub since: u64,
     /// They are numbered only if the caller says what it knows.
     pub known: Option<KnownMembers>,
-    /// Protocol version 10 would skip that field.
-    pub reads_numbered_advice: bool,
 }
 
 impl TableCopy {
-    fn page(&self, PageRequest { since, known, reads_numbered_advice }: PageRequest) -> Table {
+    fn page(&self, PageRequest { since, known }: PageRequest) -> Table {
         let chain_bytes = if known.is_some() { NUMBERED_CHAIN_BYTES } else { PACKED_CHAIN_BYTES };
         let changed =
             self.by_revision.range((Bound::Excluded(since), Bound::Unbounded)).take(PAGE_BYTES / chain_bytes);
@@ -66,11 +64,9 @@ impl TableCopy {
         let Some(known) = known.filter(is_worth_numbering) else {
             return Table { chains: self.packed(ids), ..page };
         };
-        let numbered_advice = reads_numbered_advice.then(|| {
-            let [avoid, slow] =
-                [&mut page.avoid, &mut page.slow].map(|targets| self.chains.encode_targets(targets));
-            NumberedAdvice { avoid, slow }.into()
-        });
+        let [avoid, slow] =
+            [&mut page.avoid, &mut page.slow].map(|targets| self.chains.encode_targets(targets));
+        let numbered_advice = Some(NumberedAdvice { avoid, slow }.into());
         let (numbered, chains) = self.chains.encode(ids, known);
         Table { chains, numbered: Some(numbered.into()), numbered_advice, ..page }
     }
@@ -168,7 +164,7 @@ mod tests {
 
     impl Published {
         fn page_for(&self, since: u64, known: Option<KnownMembers>) -> Table {
-            self.page(PageRequest { since, known, reads_numbered_advice: true })
+            self.page(PageRequest { since, known })
         }
     }
 
@@ -243,15 +239,6 @@ mod tests {
             [client.decode_targets(&page.numbered_advice.unwrap().avoid).unwrap(), page.avoid].concat(),
             avoid
         );
-    }
-
-    #[test]
-    fn a_client_of_the_previous_release_gets_all_the_advice_in_the_plain_form() {
-        let (avoid, known) = (Vec::from_iter((5..=2880).map(TargetId)), Some(KnownMembers::default()));
-        let published = of_drives(2880, avoid.clone());
-        assert!(published.page_for(0, known).numbered_advice.is_some());
-        let page = published.page(PageRequest { since: 0, known, reads_numbered_advice: false });
-        assert_eq!((page.avoid, page.numbered_advice, page.numbered.is_some()), (avoid, None, true));
     }
 
     #[tokio::test]

@@ -149,10 +149,7 @@ impl Handler<Manager> for Service {
                 ids.truncate(catena_wire::manager::MAX_CHAINS_ASKED);
                 self.planner.run(move |planner, _| Response::Rollbacks(planner.rollbacks(volume, &ids))).await
             }
-            (Request::Table { since, known }, _) => {
-                self.page(PageRequest { since, known, reads_numbered_advice: peer.protocol_version >= 11 })
-                    .await
-            }
+            (Request::Table { since, known }, _) => self.page(PageRequest { since, known }).await,
             (Request::Chains(ids), _) => {
                 self.leadership.published().map(|table| Response::Chains(table.awaited_chains(&ids)))
             }

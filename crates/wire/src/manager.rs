@@ -48,15 +48,6 @@ impl Service for Manager {
     fn is_not_leader(response: &Response) -> bool {
         matches!(response, Response::NotLeader)
     }
-
-    fn downgrade(request: &Request, version: u16) -> Option<Request> {
-        match request {
-            Request::NewerChains(known) if version < 11 => {
-                Some(Request::Chains(known.iter().map(|&(id, _)| id).collect()))
-            }
-            _ => None,
-        }
-    }
 }
 
 impl Elected for Manager {
