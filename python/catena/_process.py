@@ -59,8 +59,9 @@ def keep_for_finalisers(module: ModuleType) -> None:
 def _load_copy() -> ModuleType:
     try:
         return _load_from(open(os.memfd_create("catena"), "wb"))
-    except (ImportError, OSError):
-        # Some hosts forbid running what is in such a file.
+    except (AttributeError, ImportError, OSError):
+        # A Python that was built for an old C library, as conda's is, lacks the call. Some hosts forbid
+        # running what is in such a file.
         return _load_from(tempfile.TemporaryFile())
 
 

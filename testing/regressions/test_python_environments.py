@@ -32,6 +32,22 @@ def test_the_proxy_starts_promptly_without_close_range(lab: Lab) -> None:
     assert output == "sample"
 
 
+def test_a_forked_worker_reads_under_a_python_that_lacks_memfd_create(lab: Lab) -> None:
+    # That is so in conda's, which is built for an old C library.
+    program = """
+        import os
+        del os.memfd_create
+        import catena
+        if os.fork() == 0:
+            print(catena.Client().open("/shard").read().decode())
+        else:
+            os.wait()
+    """
+    lab.up()
+    write_file(lab.path(0, "shard"), b"sample")
+    expect((output := output_of(lab, program)) == "sample", f"the worker prints {output}")
+
+
 @pytest.mark.parametrize(("limit", "value"), [("RLIMIT_FSIZE", 10 * MIB), ("RLIMIT_NOFILE", 64)])
 def test_a_jobs_resource_limits_do_not_apply_to_another_jobs_reads(lab: Lab, limit: str, value: int) -> None:
     starter = """

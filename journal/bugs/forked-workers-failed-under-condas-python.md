@@ -1,0 +1,13 @@
+# Python: every forked worker failed under conda's Python
+
+**Status:** fixed. **Kind:** crash. **Area:** the Python package.
+
+**How it showed.** A `DataLoader`'s workers raised `AttributeError` for `os.memfd_create`.
+
+**Found by.** An outside test of the Python package.
+
+**Cause.** A forked child loads its own copy of the native library from a file in memory. conda's Python is built for an old C library, and lacks that call.
+
+**Fix.** It then uses a temporary file, as on a host that forbids running a file in memory.
+
+**Test.** `test_a_forked_worker_reads_under_a_python_that_lacks_memfd_create`.
