@@ -1,4 +1,5 @@
 """Open files. They keep no bytes of their own, so that every call is as current as one through the mount.
+The exception is text that was refused for want of room, which its text file has forgotten.
 
 The client under them reads ahead and writes behind, under leases.
 
@@ -18,7 +19,7 @@ import gc
 import io
 import os
 import sys
-from builtins import ConnectionRefusedError, OSError, hasattr, isinstance, memoryview  # noqa: UP029
+from builtins import ConnectionRefusedError, OSError, hasattr, isinstance, len, memoryview  # noqa: UP029
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from operator import index
@@ -29,6 +30,7 @@ from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, cast
 
 from ._native import bind_write
 from ._process import PerProcess, native
+from ._wrappers import BUFFERS, wrappers_of
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -60,7 +62,9 @@ MARGIN_BYTES = 4 << 10
 # The processes that have opened a file for writing: this one, or those that it was forked from.
 _writers: set[ModuleType] = set()
 
-_BUFFERS = (io.BufferedWriter, io.BufferedRandom)
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
+# A file keeps this much refused text. Any more is a gap.
+_MAX_KEPT_BYTES = 16 << 20
 
 _FLAGS = {
     "r": O_RDONLY,
@@ -137,17 +141,6 @@ def is_misuse(stream: io.IOBase, error: BaseException, data: object) -> bool:
     return isinstance(error, TypeError | ValueError | BufferError) and not is_valid
 
 
-def _is_wrapped(stream: object) -> bool:
-    """Whether a text file or a codec writes to the stream. A buffer keeps what it could not pass on."""
-    holders = gc.get_referrers(stream)
-    holders += gc.get_referrers(*(each for each in holders if type(each) is dict))
-    return any(
-        _is_wrapped(each) if issubclass(type(each), _BUFFERS) else each is not stream
-        for each in holders
-        if issubclass(type(each), io.IOBase)
-    )
-
-
 class _Lines:
     """Unlike a generator, it goes on after an exception, and after the end of a file that then grows."""
 
@@ -197,6 +190,8 @@ class File(io.BufferedIOBase):
         self._owes_close = False
         #: An item for each failed write whose bytes the program cannot write again, and takes for written.
         self._gaps: list[None] = []
+        #: Refused text, which is written before anything else, and the error that reports its lack or a gap.
+        self._kept, self._gap_errno = b"", errno.EIO
         self._client, self.name, self.mode = client, path, mode
         self._flags = _flags_of(mode) | (os.O_DSYNC if sync else 0)
         self._opener = native()
@@ -236,6 +231,13 @@ class File(io.BufferedIOBase):
         """Writes at the true end of the file, and returns the offset at which `data` landed."""
         return self._writer().append(as_buffer(data))[0]
 
+    def flush(self) -> None:
+        """Writes the text that an earlier call could not, for want of room."""
+        self._check_open()
+        if self._kept and not self._opener.is_inherited():
+            with self._handles.here().lock:
+                self._write_kept()
+
     def fsync(self) -> None:
         """Makes the writes to the file durable, and reports any that failed."""
         self._sync(clears_loss=True)
@@ -258,7 +260,12 @@ class File(io.BufferedIOBase):
 
     def close(self) -> None:
         """Makes every write durable, and reports any that failed. After Ctrl-C it can be called again."""
-        super().close()
+        try:
+            super().close()
+        except OSError as error:
+            # The text that its flush could not write is reported once the rest is durable.
+            if error.filename != self.name:
+                raise
         owes_close = self._owes_close and not self._opener.is_inherited()
         try:
             if (handle := self._handles.take()) is not None:
@@ -353,6 +360,8 @@ class File(io.BufferedIOBase):
     def _sync(self, clears_loss: bool) -> None:
         """Only a file that is not open for writing can leave a loss for the next sync to report."""
         handle = self._handle()
+        if self._kept:
+            self.flush()
         # The proxy only reads, and knows nothing of this process's writes.
         direct = self._client._session().reopen(self.name, self._inode) if handle.is_proxied else handle
         direct.sync(self, clears_loss, then_close=direct is not handle)
@@ -361,16 +370,45 @@ class File(io.BufferedIOBase):
     def _excuse_gap(self, error: BaseException, data: object) -> None:
         """For the native `write`, which has counted a gap.
 
-        A text file or a codec forgets the bytes that it passes on. The program knows that it has lost those
-        only if the error is the write's own, and not a signal handler's.
+        A text file or a codec forgets the bytes that it passes on, although its own earlier writes have
+        returned. Refused text is kept. A codec's state is wrong after any error, so its gap stays.
         """
-        is_refusal = isinstance(error, OSError) and error.filename == self.name
-        if is_refusal or is_misuse(self, error, data) or not _is_wrapped(self):
-            self._gaps.pop()
+        refusal = error.errno if isinstance(error, OSError) and error.filename == self.name else None
+        is_harmless = is_misuse(self, error, data)
+        if not is_harmless and (wrappers := wrappers_of(self, through_buffers=refusal is None)):
+            if refusal is None or refusal not in _NO_ROOM:
+                return
+            self._gap_errno = refusal
+            is_text = all(issubclass(type(each), io.TextIOWrapper) for each in wrappers)
+            if not (is_text and type(data) is bytes and len(self._kept) + len(data) <= _MAX_KEPT_BYTES):
+                return
+            with self._handles.here().lock:
+                self._kept += data
+        self._gaps.pop()
+
+    def _write_kept(self) -> None:
+        """The caller holds the lock. The bytes count as a gap while it is unknown whether they are stored."""
+        if not self._kept:
+            return
+        self._gaps.append(None)
+        kept, self._kept, self._has_changed = self._kept, b"", True
+        try:
+            if self._flags & O_APPEND:
+                self._position = self._writer().append(kept)[0] + len(kept)
+            else:
+                self._position += self._writer().write(self._position, kept)
+        except OSError as error:
+            if error.filename == self.name and error.errno in _NO_ROOM:
+                self._kept = kept
+                self._gaps.pop()
+            raise
+        self._gaps.pop()
+        if not self._gaps:
+            self._gap_errno = errno.EIO
 
     def _check_no_gap(self) -> None:
-        if self._gaps:
-            raise OSError(errno.EIO, "a write did not finish, so the file may lack some bytes", self.name)
+        if self._gaps or self._kept:
+            raise OSError(self._gap_errno, "a write did not finish, so the file may lack some bytes", self.name)
 
     def _read_at_most(self, length: int, offset: int) -> bytes:
         """The file may grow after its size is known, so a read that fills its buffer is repeated."""
@@ -405,7 +443,10 @@ class File(io.BufferedIOBase):
 
     def _prepare_write(self, data: Memory) -> tuple[Handle, Any, bool]:
         """For the native `write`, which holds the lock. The last value says whether it appends."""
-        return self._writer(), as_buffer(data), self._flags & O_APPEND != 0
+        prepared = self._writer(), as_buffer(data), self._flags & O_APPEND != 0
+        if self._kept:
+            self._write_kept()
+        return prepared
 
     def _advance(self, start: int, length: int) -> None:
         """Moves past what was read at `start`. As Python's files do, it fails if a handler came between."""
@@ -455,7 +496,7 @@ def _flush_wrappers() -> None:
         return
     # `get_objects` leaves out what `gc.freeze` has set aside.
     gc.unfreeze()
-    buffers, texts = _BUFFERS, io.TextIOWrapper
+    buffers, texts = BUFFERS, io.TextIOWrapper
     # `isinstance` would ask each object for its class, which can run any code.
     for wrapper in [each for each in gc.get_objects() if issubclass(type(each), (texts, *buffers))]:
         # A wrapper raises an error if it is closed or detached, and a subclass may raise any.

@@ -1,0 +1,28 @@
+"""Finds the streams that write to a file. Text files and codecs forget the bytes of a write that fails."""
+
+from __future__ import annotations
+
+import gc
+import io
+
+BUFFERS = (io.BufferedWriter, io.BufferedRandom)
+
+
+def wrappers_of(stream: object, *, through_buffers: bool) -> list[object]:
+    """The text files and codecs that write to the stream. A buffer keeps what it could not pass on."""
+    # The collector hides what `gc.freeze` has set aside. A stream's wrappers are younger than it is.
+    is_frozen = gc.get_freeze_count() > 0 and not any(each is stream for each in gc.get_objects())
+    try:
+        if is_frozen:
+            gc.unfreeze()
+        holders = gc.get_referrers(stream)
+        holders += gc.get_referrers(*(each for each in holders if type(each) is dict))
+    finally:
+        if is_frozen:
+            gc.freeze()
+    # `isinstance` would ask each object for its class, which can run any code.
+    streams = [each for each in holders if issubclass(type(each), io.IOBase) and each is not stream]
+    found: list[object] = [each for each in streams if not issubclass(type(each), BUFFERS)]
+    for buffer in [each for each in streams if through_buffers and issubclass(type(each), BUFFERS)]:
+        found += wrappers_of(buffer, through_buffers=True)
+    return found

@@ -1,0 +1,102 @@
+"""A text file or a codec forgets the bytes of a write that fails. The package must keep them, or say so."""
+
+import errno
+import gc
+import gzip
+import io
+import os
+import signal
+import threading
+from typing import IO, Any
+
+import pytest
+from harness import MIB, Lab, attempt, eventually, expect, read_file, wait_until
+
+
+def up_with_a_quota(lab: Lab) -> Any:
+    lab.up(servers=1, mounts=1)
+    lab.admin("quota", "--volume=0", "--bytes=16M")
+    return lab.package().CatenaFileSystem()
+
+
+def write_until_refused(files: Any, text: IO[str]) -> list[str]:
+    """Fills the volume with another file. Returns the lines whose `write` has returned."""
+    with files.open("/old", "wb") as filler, pytest.raises(OSError, match="quota"):
+        while True:
+            filler.write(bytes(MIB))
+    lines = []
+    with pytest.raises(OSError, match="quota"):
+        while True:
+            for _ in range(50):
+                lines.append(f"{len(lines):08} {os.urandom(40).hex()}\n")
+                text.write(lines[-1])
+            text.flush()
+    return lines
+
+
+@pytest.mark.parametrize("ending", ["flush", "write", "close"])
+@pytest.mark.parametrize("opened", ["w", "a", "by the program, and frozen"])
+def test_text_that_was_refused_is_stored_once_there_is_room(lab: Lab, opened: str, ending: str) -> None:
+    files = up_with_a_quota(lab)
+    if len(opened) == 1:
+        text = files.open("/manifest", opened)
+    else:
+        text = io.TextIOWrapper(files.open("/manifest", "wb"))
+        gc.freeze()
+    lines = write_until_refused(files, text)
+    refusal = attempt(text.flush)
+    expect(getattr(refusal, "errno", None) == errno.EDQUOT, f"a repeated flush gives {refusal!r}")
+    files.rm("/old")
+    wait_until(lambda: attempt(files.pipe_file, "/probe", bytes(4 * MIB)) is None, "there is room")
+    if ending == "flush":
+        expect(eventually(lambda: attempt(text.flush) is None, 30), "flush still fails")
+    elif ending == "write":
+        lines.append("the end\n")
+        text.write(lines[-1])
+    expect((outcome := attempt(text.close)) is None, f"close gives {outcome!r}")
+    found = read_file(lab.path(0, "manifest")).decode().splitlines(keepends=True)
+    expect(found == lines, f"the file has {len(found)} of {len(lines)} lines")
+
+
+def test_close_reports_text_for_which_there_is_still_no_room(lab: Lab) -> None:
+    files = up_with_a_quota(lab)
+    lines = write_until_refused(files, text := files.open("/manifest", "w"))
+    outcome = attempt(text.close)
+    expect(getattr(outcome, "errno", None) == errno.EDQUOT, f"close gives {outcome!r}")
+    found = read_file(lab.path(0, "manifest")).decode().splitlines(keepends=True)
+    expect(found == lines[:-50], f"the file has {len(found)} of the {len(lines) - 50} flushed lines")
+
+
+@pytest.mark.parametrize("codec", ["the package's", "the program's"])
+def test_close_fails_once_a_codecs_bytes_have_been_refused(lab: Lab, codec: str) -> None:
+    files = up_with_a_quota(lab)
+    if codec == "the package's":
+        layers = [files.open("/manifest", "w", compression="gzip")]
+    else:
+        layers = [gzip.open(file := files.open("/manifest", "wb"), "wt"), file]  # noqa: SIM115
+    write_until_refused(files, layers[0])
+    files.rm("/old")
+    wait_until(lambda: attempt(files.pipe_file, "/probe", bytes(4 * MIB)) is None, "there is room")
+    outcome = [attempt(layer.close) for layer in layers][-1]
+    expect(getattr(outcome, "errno", None) == errno.EDQUOT, f"close gives {outcome!r}")
+
+
+def test_close_reports_text_that_a_signal_dropped_after_the_collector_was_frozen(lab: Lab) -> None:
+    lab.up(servers=1, mounts=1)
+    log = lab.package().CatenaFileSystem().open("/log", "w")
+    gc.freeze()
+    # Another host's read takes the lease, so that the next write needs meta.
+    assert read_file(lab.path(0, "log")) == b""
+    lab.do("pause", "meta-0")
+    log.write("dropped\n")
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    signal.alarm(1)
+    resuming = threading.Timer(3, lab.do, ("resume", "meta-0"))
+    resuming.start()
+    with pytest.raises(KeyboardInterrupt):
+        log.flush()
+    resuming.join()
+    log.write("last\n")
+    outcome, found = attempt(log.close), read_file(lab.path(0, "log"))
+    expect(isinstance(outcome, OSError) or found == b"dropped\nlast\n", f"close succeeds, with {found!r}")
+    expect(gc.get_freeze_count() > 0, "the program's objects are no longer frozen")
