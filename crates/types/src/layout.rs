@@ -231,6 +231,18 @@ impl Layout {
         self.runs.splice(positions, before.into_iter().chain(after));
     }
 
+    /// Makes many holes, in one pass. Making them one by one would move the later runs for each.
+    pub fn unbind_all(&mut self, mut holes: Vec<Range<u64>>) {
+        holes.retain(|hole| !hole.is_empty());
+        holes.sort_unstable_by_key(|hole| hole.start);
+        let (mut kept, mut start) = (Vec::new(), 0);
+        for hole in holes.into_iter().chain(std::iter::once(u64::MAX..u64::MAX)) {
+            kept.extend(self.slice(start..hole.start).runs);
+            start = start.max(hole.end);
+        }
+        self.runs = kept;
+    }
+
     fn overlapping(&self, indexes: &Range<u64>) -> Range<usize> {
         if indexes.is_empty() {
             return 0..0;
@@ -380,6 +392,19 @@ mod tests {
             newer.runs().iter().for_each(|run| expected.bind(run.clone()));
             layout.overlay(&newer);
             prop_assert_eq!(layout, expected);
+        }
+
+        #[test]
+        fn making_holes_together_is_as_making_each(
+            runs in prop::collection::vec((0..60_u64, 1..9_u64, 1..3_u64), 0..12),
+            holes in prop::collection::vec((0..70_u64, 0..9_u64), 0..8),
+        ) {
+            let mut layout = Layout::from_iter(runs.into_iter().map(|(at, length, it)| run(at..at + length, it, 2)));
+            let holes = Vec::from_iter(holes.into_iter().map(|(at, length)| at..at + length));
+            let mut expected = layout.clone();
+            holes.iter().for_each(|hole| expected.unbind(hole.clone()));
+            layout.unbind_all(holes);
+            prop_assert_eq!(Vec::from_iter(layout.places()), Vec::from_iter(expected.places()));
         }
 
         #[test]

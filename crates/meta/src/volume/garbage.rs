@@ -112,7 +112,7 @@ impl Volume {
         for deleted in deleted.chunk_by(|one, next| one.0 == next.0) {
             let number = deleted[0].0;
             let Some(mut garbage) = self.tree.garbage.get(&number).cloned() else { continue };
-            deleted.iter().for_each(|(_, _, chunk)| garbage.chunks.unbind(chunk.index..chunk.index + 1));
+            garbage.chunks.unbind_all(deleted.iter().map(|(_, _, it)| it.index..it.index + 1).collect());
             self.change(Change::Garbage { number, garbage: (!garbage.chunks.is_empty()).then_some(garbage) });
         }
     }
@@ -261,15 +261,17 @@ impl Volume {
     /// the sweep. During a restore, that is every chunk of an earlier era.
     pub(super) fn add_garbage(&mut self, inode: InodeId, mut chunks: Layout) {
         let spared_below = Era::of_number(self.tree.spared_below).first_epoch().0;
-        for run in chunks.runs().to_vec() {
+        let mut spared = Vec::new();
+        for run in chunks.runs() {
             if run.generation < spared_below {
-                chunks.unbind(run.indexes);
+                spared.push(run.indexes.clone());
                 continue;
             }
             for (first, row) in self.tree.replaced_in(inode, run.generation, run.indexes.clone()) {
-                chunks.unbind(first.index.max(run.indexes.start)..row.end.min(run.indexes.end));
+                spared.push(first.index.max(run.indexes.start)..row.end.min(run.indexes.end));
             }
         }
+        chunks.unbind_all(spared);
         if !chunks.is_empty() {
             let number = self.next_number();
             self.change(Change::Garbage { number, garbage: Some(Garbage { inode, chunks }) });

@@ -163,6 +163,34 @@ fn a_replaced_chunk_is_kept_for_the_last_two_backups_and_only_while_the_file_has
     }
 }
 
+/// Sparing these runs one at a time would move 10^11 of them, within one tick.
+#[test]
+fn a_fragmented_file_that_a_backup_names_is_replaced_in_linear_time() {
+    const RUNS: u64 = 400_000;
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    let inode = rig.make_written("file", 10);
+    let place = rig.volume.tree.inodes[&inode].layout.place(0).unwrap();
+    let bound = (1..RUNS).map(|number| catena_types::Run::single(2 * number, place)).collect();
+    rig.volume.change(Change::Layout { inode, unbound: 0..0, bound });
+    for is_complete in [false, true] {
+        rig.ask(Request::KeepForBackup { is_complete }).unwrap();
+    }
+    rig.make_written("draft", 10);
+    rig.call(A, rename((ROOT, "draft"), (ROOT, "file"))).unwrap();
+    let chunks = rig.volume.tree.inodes[&inode].layout.clone();
+    // Processor time, which a busy machine does not stretch.
+    let used = || {
+        let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+        Duration::from_nanos(counts.split(' ').next().unwrap().parse().unwrap())
+    };
+    let before = used();
+    rig.volume.add_garbage(inode, chunks);
+    let spent = used() - before;
+    assert!(rig.garbage().is_empty(), "the backup's chunks are deleted");
+    assert!(spent < Duration::from_secs(4), "a leader that is stuck for {spent:?} loses its term");
+}
+
 #[test]
 fn a_file_that_a_rename_replaced_is_kept_for_the_last_two_backups_and_only_while_its_name_exists() {
     for is_removed in [false, true] {
