@@ -107,6 +107,9 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// An owner refuses a write that needs a new chunk once the file has this many runs.
+    pub const MAX_RUNS: usize = 500_000;
+
     pub fn runs(&self) -> &[Run] {
         &self.runs
     }

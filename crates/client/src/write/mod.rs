@@ -486,6 +486,7 @@ impl Core {
             write.must_commit = owner::resume_writing(inode, state, unsynced)?;
             return Ok(None);
         }
+        state.check_layout_has_room(&range)?;
         if let Some(missing) = state.missing_quota(&range) {
             return self.ask_for_quota(inode, state, missing).map(|()| None);
         }

@@ -4,6 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use catena_types::{BLOCK_BYTES, Layout};
 use catena_wire::meta::{self, Operation, Reply, RoomRequest};
 
 use super::Owner;
@@ -45,6 +46,8 @@ impl State {
         let copied = indexes(range).map(|index| self.bytes_to_copy(index)).sum();
         let overwritten = pieces(range.clone()).map(|piece| self.bytes_to_overwrite(piece)).sum();
         let mut missing = self.missing_grant(grown, copied, overwritten)?;
+        // Growth within a sparse file's last chunk takes no quota, but is no overwrite.
+        missing.room.may_use_margin &= range.start < self.attributes.size;
         missing.room.may_use_margin |= may_be_last_flush(range, owner.last_write_bytes);
         Some(missing)
     }
@@ -75,9 +78,10 @@ impl State {
         {
             return None;
         }
-        let views = owner.outbox.buffers.values().flat_map(|buffer| buffer.views());
-        let unsent_bytes =
-            views.map(|view| view.extent().len() as u64).sum::<u64>() + self.unsent_copy_bytes(owner);
+        let unsent = owner.outbox.buffers.iter().flat_map(|(&index, buffer)| {
+            buffer.views().map(move |view| added_blocks(None, view.extent(), self.chunk_bytes(index)))
+        });
+        let unsent_bytes = unsent.sum::<u64>() + self.unsent_copy_bytes(owner);
         let room = RoomRequest {
             unsent_bytes,
             new_bytes: added + overwritten,
@@ -99,6 +103,11 @@ impl State {
         written.map(|(&index, _)| self.frozen_bytes(index, self.attributes.size)).sum()
     }
 
+    /// How much of the file lies in this chunk.
+    fn chunk_bytes(&self, index: u64) -> u32 {
+        self.attributes.size.saturating_sub(index * CHUNK).min(CHUNK) as u32
+    }
+
     fn is_new_chunk(&self, index: u64) -> bool {
         self.layout.place(index).is_none() && !self.has_buffered_writes(index)
     }
@@ -110,19 +119,35 @@ impl State {
             .is_some_and(|it| it.has_writes())
     }
 
-    /// The space that a write takes within the file's allocated size. Drives never overwrite in place, and a sparse chunk
-    /// may have had no bytes there. A chunk's dirty runs may be sent together with what lies between them.
+    /// The space that a write takes without adding to the file's allocated size. Drives never overwrite in place, a chunk
+    /// may have had no bytes there, and a sparse file's last chunk already counts in full.
     pub(super) fn bytes_to_overwrite(&self, piece: Piece) -> u64 {
-        if piece.start() >= self.attributes.size
-            || self.is_new_chunk(piece.index)
-            || self.bytes_to_copy(piece.index) > 0
-        {
+        let (Some(owner), size) = (&self.owner, self.attributes.size) else { return 0 };
+        let (bytes_in_holes, is_new) =
+            (size.saturating_sub(owner.chunks.saturating_mul(CHUNK)), self.is_new_chunk(piece.index));
+        let is_counted = match piece.start() < size {
+            true => self.bytes_to_copy(piece.index) > 0,
+            false => is_new || bytes_in_holes == 0,
+        };
+        if is_counted {
             return 0;
         }
-        let dirty =
-            self.owner.as_ref().and_then(|owner| owner.outbox.buffers.get(&piece.index)?.dirty.as_ref());
-        let (new, old) = (piece.in_chunk(), dirty.map_or(piece.offset..piece.offset, |it| it.extent()));
-        u64::from(old.start.saturating_sub(new.start) + new.end.saturating_sub(old.end))
+        let dirty = owner.outbox.buffers.get(&piece.index).and_then(|it| it.dirty.as_ref());
+        let taken =
+            added_blocks(dirty.map(|it| it.extent()), piece.in_chunk(), self.chunk_bytes(piece.index));
+        taken.saturating_sub(if is_new { bytes_in_holes } else { 0 })
+    }
+
+    /// Refuses a write that needs a new chunk, if the layout could not then be committed.
+    pub(super) fn check_layout_has_room(&self, range: &Range<u64>) -> Result<()> {
+        let unsent = self.owner.as_ref().map_or(0, |owner| owner.outbox.buffers.len());
+        let needs_chunk = |index| self.is_new_chunk(index) || self.bytes_to_copy(index) > 0;
+        let is_full = self.layout.runs().len() + unsent >= Layout::MAX_RUNS;
+        if is_full && indexes(range).any(needs_chunk) {
+            Err(meta::Error::FileTooLarge.into())
+        } else {
+            Ok(())
+        }
     }
 
     /// The space that a write to this chunk takes because the chunk is frozen, and has no buffered write yet.
@@ -173,6 +198,16 @@ impl Core {
     }
 }
 
+/// How much more a drive stores for a chunk of `chunk_bytes` once the bytes `new` are dirty too. It stores whole blocks, but
+/// for the chunk's last. A chunk's dirty runs may be sent together with what lies between them.
+fn added_blocks(dirty: Option<Range<u32>>, new: Range<u32>, chunk_bytes: u32) -> u64 {
+    let stored = |Range { start, end }: Range<u32>| {
+        end.next_multiple_of(BLOCK_BYTES).min(end.max(chunk_bytes)) - start / BLOCK_BYTES * BLOCK_BYTES
+    };
+    let both = dirty.as_ref().map_or(new.clone(), |it| it.start.min(new.start)..it.end.max(new.end));
+    stored(both).saturating_sub(dirty.map_or(0, stored)).into()
+}
+
 /// Whether the write is a file's first, is shorter than the one before, or did not fit into one buffer with it.
 fn may_be_last_flush(range: &Range<u64>, previous_bytes: u64) -> bool {
     let length = range.end - range.start;
@@ -213,4 +248,28 @@ fn ask(inode: &Inode, state: &mut Guard<'_>, missing: MissingQuota) -> Result<()
         owner.quota_grant = granted.saturating_add(overwritten_bytes);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_is_charged_the_blocks_that_it_adds() {
+        const FULL: u32 = CHUNK as u32;
+        for case @ (dirty, new, chunk_bytes, expected) in &[
+            (None, 4096..8192, FULL, BLOCK_BYTES),
+            (None, BLOCK_BYTES - 1..BLOCK_BYTES + 1, FULL, 2 * BLOCK_BYTES),
+            (Some(0..10), 4096..8192, FULL, 0),
+            (Some(0..10), 3 * BLOCK_BYTES..3 * BLOCK_BYTES + 1, FULL, 3 * BLOCK_BYTES),
+            (None, 10..20, 100, 100),
+            (Some(100..200), 200..300, 200, 100),
+        ] {
+            assert_eq!(
+                added_blocks(dirty.clone(), new.clone(), *chunk_bytes),
+                u64::from(*expected),
+                "{case:?}"
+            );
+        }
+    }
 }

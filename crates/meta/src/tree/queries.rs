@@ -9,8 +9,9 @@ use super::{HeldLock, Inode, SessionState, Taint, Tree};
 /// Every grant carries a whole layout, in one message. The rest of the message is room for the chunks of writes that
 /// were admitted below this limit, and are not bound yet.
 const MAX_LAYOUT_BYTES: usize = <Meta as Service>::MAX_FRAME_BYTES / 4 * 3;
-/// Bounds the memory that one file's writers can make meta and every reader use.
-const MAX_RUNS: usize = 500_000;
+/// Bounds the memory that one file's writers can make meta and every reader use. Owners stop at [`Layout::MAX_RUNS`]. The
+/// rest is for the writes that they have accepted by then, each of which can split a run.
+const MAX_RUNS: usize = Layout::MAX_RUNS + Layout::MAX_RUNS / 8;
 
 /// At least the bytes that the layout takes in a message. It is far quicker than encoding the layout.
 fn most_encoded_bytes(layout: &Layout) -> usize {

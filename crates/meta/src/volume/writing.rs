@@ -406,7 +406,11 @@ impl Volume {
         self.check_quota_to_grow(inode, &bytes)?;
         let is_overwrite =
             !extends && indexes(&bytes).all(|it| self.tree.inodes[&inode].layout.place(it).is_some());
-        self.check_room(inode, bytes.end - bytes.start, is_overwrite, asked)?;
+        // A drive stores whole blocks, but for the file's last.
+        let block = u64::from(catena_types::BLOCK_BYTES);
+        let stored_bytes =
+            bytes.end.next_multiple_of(block).min(size.max(bytes.end)) - bytes.start / block * block;
+        self.check_room(inode, stored_bytes, is_overwrite, asked)?;
         if extends && bytes.start < size || self.tree.has_frozen_chunk(inode, indexes(&bytes)) {
             return Err(Error::NeedsOwnership.into());
         } else if extends && self.waiters.is_blocked(inode) {
@@ -436,7 +440,7 @@ impl Volume {
                 reservation: Some((bytes.end, client)),
             });
         }
-        self.room.spend(bytes.end - bytes.start);
+        self.room.spend(stored_bytes);
         self.expect_writes_in_place(inode);
         Ok(extends)
     }

@@ -1,0 +1,78 @@
+"""A write that returns has its room, in the drives' blocks and in its file's layout."""
+
+import errno
+import os
+
+from harness import CHUNK, KIB, MIB, PAGE, Lab, attempt, expect, read_file, wait_until, write_file
+from harness.wire import Session, record
+from test_full_cluster import expect_clean_close, free_bytes, leave_free, stream, until_refused
+from test_hostile_clients import COMMIT, CREATE, LEAVE, connect_to_meta
+
+ROOT, RELEASE, MAX_RUNS = 1, 2, 500_000
+
+
+def up_on_a_small_drive(lab: Lab) -> None:
+    (place := lab.data("storage-0")).mkdir(parents=True)
+    lab.run("mount", "-t", "tmpfs", "-o", "size=300m", "drive", place)
+    lab.up("--drive-gib=1", servers=1, cache_mib=0)
+    wait_until(lambda: free_bytes(lab), "the free space is known")
+
+
+def test_a_full_cluster_drops_no_append_to_a_sparse_file(lab: Lab) -> None:
+    up_on_a_small_drive(lab)
+    paths, data = [lab.path(0, f"sparse-{number}") for number in range(24)], b"a" * 3 * MIB
+    for path in paths:
+        write_file(path, b"x", 2 * CHUNK)
+    stream(lab.path(1, "filler"), MIB)
+    for path in paths:
+        file = os.open(path, os.O_WRONLY | os.O_APPEND)
+        outcome = attempt(os.write, file, data)
+        is_refused = getattr(outcome, "errno", None) == errno.ENOSPC
+        expect(is_refused or outcome == len(data), f"an append gives {outcome!r}")
+        expect_clean_close(file)
+        found = read_file(lab.path(1, path.name), 2 * CHUNK)
+        expect(found == b"x" + (b"" if is_refused else data), f"{path.name} ends with {len(found)} bytes")
+
+
+def test_a_nearly_full_cluster_drops_no_write_that_is_smaller_than_a_block(lab: Lab) -> None:
+    def offset(number: int) -> int:
+        return number % chunks * CHUNK + (number // chunks + 1) * 128 * KIB - PAGE
+
+    up_on_a_small_drive(lab)
+    file, chunks, data = os.open(lab.path(0, "image"), os.O_RDWR | os.O_CREAT), 3000, b"w" * PAGE
+    for index in range(chunks):
+        os.pwrite(file, b"synced", index * CHUNK)
+    os.ftruncate(file, chunks * CHUNK)
+    os.fsync(file)
+    wait_until(lambda: free_bytes(lab) > 100 * MIB, "the promised room has come back")
+    leave_free(lab, 40)
+    count = until_refused(lambda number: os.pwrite(file, data, offset(number)))
+    expect_clean_close(file)
+    theirs = os.open(lab.path(1, "image"), os.O_RDONLY)
+    lost = sum(os.pread(theirs, PAGE, offset(number)) != data for number in range(count))
+    expect(lost == 0, f"{lost} of {count} writes are gone")
+
+
+def test_a_full_layout_refuses_a_write_and_drops_none(lab: Lab) -> None:
+    lab.up(servers=1)
+    # Writing so many chunks would take minutes, so a client only says that it has.
+    session, runs = Session(connect_to_meta(lab, lab.credentials("client"))), MAX_RUNS - 5
+    new_file = record(0, 0o644, 0, 0, 0, None, True, False)
+    created = session.call([CREATE, record(ROOT, list(b"file"), new_file)])[1][1]
+    inode, epoch = created[0], created[5][0][1]
+    size, layout = 2 * runs * CHUNK + PAGE, record([[epoch, [0]]], [record(1, 1, 0)] * runs)
+    session.call([COMMIT, record(inode, epoch, size, 0, None, layout, [], RELEASE)])
+    session.call(LEAVE)
+
+    file, accepted = os.open(lab.path(0, "file"), os.O_WRONLY), []
+    assert os.fstat(file).st_size == size
+    os.pwrite(file, b"xx", size - 1)  # A write across the end makes this host the owner.
+    for offset in range((2 * runs + 2) * CHUNK, (2 * runs + 26) * CHUNK, 2 * CHUNK):
+        if (outcome := attempt(os.pwrite, file, b"x", offset)) != 1:
+            break
+        accepted.append(offset)
+        expect((synced := attempt(os.fsync, file)) is None, f"the sync of an accepted write gives {synced!r}")
+    expect(getattr(outcome, "errno", None) == errno.EFBIG, f"the last write gives {outcome!r}")
+    expect_clean_close(file)
+    found = [read_file(lab.path(1, "file"), offset, 1) for offset in accepted]
+    expect(accepted and found == [b"x"] * len(accepted), f"the accepted writes read as {found}")
