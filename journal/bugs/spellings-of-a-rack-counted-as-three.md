@@ -15,4 +15,4 @@ Such a cluster runs as before, and its status names the spellings and says how t
 
 An empty `domain` or `name`, with which a server ran and never joined, is refused when the setting is read.
 
-**Test.** `test_three_spellings_of_a_rack_are_one_failure_domain` and `test_a_cluster_that_has_three_spellings_serves_on_and_is_told_how_to_repair_them` in `testing/regressions/test_slips_in_settings.py`, and `the_spellings_of_one_rack_are_one_failure_domain` among the planner's tests.
+**Test.** `test_three_spellings_of_a_rack_are_one_failure_domain` in `testing/regressions/test_slips_in_settings.py`, and `the_spellings_of_one_rack_are_one_failure_domain` and `spellings_that_an_earlier_release_recorded_keep_their_copies_and_are_reported` among the planner's tests.

@@ -92,16 +92,3 @@ def test_a_restore_by_any_name_of_an_incomplete_file_says_so(lab: Lab) -> None:
         source, copy = tree / ".snapshots/first" / name, lab.path(0, f"copy-{number}")
         restored = lab.catena("snapshot", "restore", source, copy, check=False)
         expect(restored.status == INCOMPLETE, f"a restore of {name} gives {restored}")
-
-
-def test_a_schedule_leaves_no_file_out_before_the_upgrade_is_finalised(lab: Lab) -> None:
-    new = lab.use_previous_release()
-    lab.up()
-    lab.do("upgrade", "meta-0", "--binary", new)
-    tree = make_tree(lab)
-    os.pwrite(opened(lab.path(1, "tree/job/log")), b" and more", 6)
-    lab.kill("mount-1")
-    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
-    lab.catena("snapshot", "schedule", tree, "--every", "10s", "--keep", 1)
-    wait_until(lambda: omissions(lab, tree) or "will be retried" in lab.log("meta-0"), "the schedule runs")
-    expect(not omissions(lab, tree), "a snapshot lacks a file, and a new leader would not know")

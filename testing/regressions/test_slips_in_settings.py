@@ -1,6 +1,6 @@
 """A setting that is almost certainly a slip is read as meant, refused, or named by the status."""
 
-from harness import Lab, eventually, expect, read_file, wait_until, write_file
+from harness import Lab, eventually, expect, write_file
 
 SPELLINGS = ["rack-1", "rack-1 ", "Rack-1"]
 
@@ -37,18 +37,6 @@ def test_three_spellings_of_a_rack_are_one_failure_domain(lab: Lab) -> None:
     respell_the_domains(lab)
     expect(eventually(lambda: domains(lab) == ["rack-1"] * 3, 20), f"the domains are {domains(lab)}")
     expect(eventually(lambda: says(lab, "several copies in one failure domain"), 20), "the status is silent")
-
-
-def test_a_cluster_that_has_three_spellings_serves_on_and_is_told_how_to_repair_them(lab: Lab) -> None:
-    new = lab.use_previous_release()
-    lab.up(mounts=1)
-    respell_the_domains(lab)
-    wait_until(lambda: domains(lab) == SPELLINGS, "the previous release has recorded each spelling")
-    lab.binary = new
-    lab.do("upgrade", "manager-0", "--binary", new)
-    write_file(lab.path(0, "file"), b"data")
-    expect(read_file(lab.path(0, "file")) == b"data", "the file reads differently")
-    expect(eventually(lambda: says(lab, "give its servers the same `domain`"), 20), "the status is silent")
 
 
 def test_a_mistyped_address_of_etcd_starts_no_server_and_makes_no_directory(lab: Lab) -> None:

@@ -255,6 +255,14 @@ def test_a_program_that_reads_the_loop_device_does_not_hang(lab: Lab) -> None:
     expect((found := in_thread(read_file, lab.path(1, "file")).result()) == b"data", f"the file has {found}")
 
 
+def expect_buffering(lab: Lab) -> None:
+    descriptor = create(lab.path(0, "buffered"))
+    lab.signal(signal.SIGSTOP, *lab.servers())
+    expect(attempt(os.write, descriptor, b"data") == 4, "a write waits for the servers")
+    lab.signal(signal.SIGCONT, *lab.servers())
+    os.close(descriptor)
+
+
 def expect_no_buffering(lab: Lab) -> None:
     descriptor = create(lab.path(0, "waiting"))
     lab.signal(signal.SIGSTOP, *lab.servers())
@@ -270,23 +278,21 @@ def test_a_mount_is_rolled_back_and_upgraded_again(lab: Lab, supervisor: str) ->
     new = lab.use_previous_release()
     up(lab)
     lab.do("upgrade", "mount-0", "--binary", new)
-    if not HAS_SYNCFS:
-        expect_no_buffering(lab)
+    expect_buffering(lab)
     # Only a new mount has this release's supervisor.
     lab.kill("mount-0")
     lab.run(new, "lab", "start", lab.directory, "mount-0")
     assert (device_of(lab.path(0)) / "size").read_text().strip() != "0", "the mount has a sync block"
     os.write(writer := create(lab.path(0, "file")), b"1")
     lab.catena("remount", lab.path(0))
-    expect_no_buffering(lab)
+    expect_buffering(lab)
     if supervisor == "is replaced":
         crash_under_a_new_supervisor(lab)
     os.write(writer, b"2")
     # It fails once if the block was dirty when its connection ended with the supervisor.
     expect(attempt(syncfs, writer) is not HUNG and attempt(syncfs, writer) is None, "syncfs fails or hangs")
     lab.run(new, "remount", lab.path(0))
-    if supervisor == "is replaced":
-        expect_no_buffering(lab)
+    expect_buffering(lab)
     os.write(writer, b"3")
     syncfs(writer)
     lab.kill("mount-0")

@@ -123,6 +123,36 @@ fn the_spellings_of_one_rack_are_one_failure_domain() {
 }
 
 #[test]
+fn spellings_that_an_earlier_release_recorded_keep_their_copies_and_are_reported() {
+    const SPELLINGS: [&str; 3] = ["rack-1", "rack-1 ", "Rack-1"];
+    let mut cluster = Cluster::of(3);
+    for (number, domain) in SPELLINGS.into_iter().enumerate() {
+        cluster.nodes[number].heartbeat.domain = domain.into();
+        let name = &cluster.nodes[number].heartbeat.server;
+        cluster
+            .planner
+            .fleet
+            .servers
+            .values_mut()
+            .find(|it| it.record.name == *name)
+            .unwrap()
+            .record
+            .domain = domain.into();
+    }
+    for number in 0..SPELLINGS.len() {
+        cluster.restart(number);
+        cluster.until_replicated(seconds(20));
+    }
+    let status = cluster.status();
+    assert_eq!(Vec::from_iter(status.servers.iter().map(|it| it.domain.as_str())), SPELLINGS);
+    assert!(
+        status.warnings.iter().any(|it| it.contains("its servers the same `domain`")),
+        "{:?}",
+        status.warnings
+    );
+}
+
+#[test]
 fn a_single_copy_needs_no_heirs() {
     let mut cluster = Cluster::with(1, 2, Settings { copies: 1, min_copies: 1, ..Settings::default() });
     cluster.restart(0);

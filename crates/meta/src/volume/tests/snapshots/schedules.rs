@@ -106,6 +106,22 @@ fn a_schedule_leaves_a_cut_off_hosts_pending_appends_alone() {
 }
 
 #[test]
+fn a_schedule_leaves_a_file_out_only_at_a_level_that_can_record_that() {
+    for (level, snapshots) in [(6, 0), (7, 1)] {
+        let mut rig = Rig::new();
+        rig.volume.raise_format_level(catena_types::FormatLevel(level));
+        let tree = rig.make(ROOT, "tree", Kind::Directory);
+        rig.info(A, create(tree, "log", NewInode { wants_ownership: true, ..new_inode(Kind::File) }));
+        rig.peer(A).behaviour = Behaviour::Silent;
+        rig.pass(LEASE_EXPIRES_AFTER + INTERVAL);
+        rig.call(B, schedule(tree, 1, Requester::ROOT)).unwrap();
+        rig.pass(INTERVAL * 2);
+        assert_eq!(rig.volume.tree.snapshots.table.len(), snapshots, "level {level}");
+        assert_eq!(rig.volume.scheduler.failing_count(), 1 - snapshots as u64, "level {level}");
+    }
+}
+
+#[test]
 fn no_graft_gets_below_a_schedule() {
     let mut rig = Rig::with_snapshots();
     let [scheduled, other] = ["scheduled", "other"].map(|name| rig.make(ROOT, name, Kind::Directory));
