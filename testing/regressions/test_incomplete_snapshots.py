@@ -73,7 +73,7 @@ def test_a_schedule_records_a_silent_hosts_files_and_keeps_their_last_snapshot(l
     expect("is incomplete" in lab.catena("snapshot", "schedule", tree).stdout, "the schedule does not warn")
     newest = tree / ".snapshots" / list(omissions(lab, tree))[-1]
     found = attempt(lambda: (os.listdir(newest / "job"), read_file(newest / "intact")))
-    expect(found == ([], b"synced") or not newest.exists(), f"the newest snapshot has {found}")
+    expect(found == (["log"], b"synced") or not newest.exists(), f"the newest snapshot has {found}")
     lab.admin("fsck")
     lab.do("heal", "mount-1")
     expect(attempt(os.fsync, writer, seconds=60) is None, "the schedule has cost the host its writes")
@@ -92,3 +92,62 @@ def test_a_restore_by_any_name_of_an_incomplete_file_says_so(lab: Lab) -> None:
         source, copy = tree / ".snapshots/first" / name, lab.path(0, f"copy-{number}")
         restored = lab.catena("snapshot", "restore", source, copy, check=False)
         expect(restored.status == INCOMPLETE, f"a restore of {name} gives {restored}")
+
+
+def test_a_file_that_a_schedule_left_out_keeps_its_name_and_gives_an_error(lab: Lab) -> None:
+    lab.up()
+    tree = make_tree(lab)
+    os.pwrite(opened(lab.path(1, "tree/job/log")), b" and more", 6)
+    lab.kill("mount-1")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+    lab.catena("snapshot", "schedule", tree, "--every", "1h", "--keep", 2)
+    wait_until(lambda: omissions(lab, tree), "the schedule runs")
+    snapshot = tree / ".snapshots" / min(omissions(lab, tree))
+    expect(os.listdir(snapshot / "job") == ["log"], "the listing looks complete")
+    in_volume = f"/{snapshot.relative_to(lab.path(0))}/job/log"
+    reads = [
+        attempt(read_file, snapshot / "job/log"),
+        attempt(lab.package().CatenaFileSystem().cat_file, in_volume),
+    ]
+    expect(all(map(is_eio, reads)), f"a mount and the package read {reads}")
+
+    restored = lab.catena("snapshot", "restore", snapshot, lab.path(0, "copy"), check=False)
+    expect(restored.status == INCOMPLETE and "job/log" in restored.stderr, f"a restore gives {restored}")
+    assert (read_file(lab.path(0, "copy/intact")), os.listdir(lab.path(0, "copy/job"))) == (b"synced", [])
+    write_file(lab.path(0, "copy/job/log"), b"good")
+    replaced = lab.catena("snapshot", "restore", snapshot, lab.path(0, "copy"), "--replace", check=False)
+    expect(replaced.status == INCOMPLETE, f"a restore with --replace gives {replaced}")
+    expect(read_file(lab.path(0, "copy/job/log")) == b"good", "a good file is replaced")
+    lab.admin("fsck")
+
+
+def test_a_schedule_keeps_a_damaged_files_last_good_version_after_a_restore(lab: Lab) -> None:
+    def back_up_between_two_runs() -> bool:
+        write_file(tree / "table", b"good")
+        earlier = set(omissions(lab, tree))
+        wait_until(lambda: len(now := set(omissions(lab, tree))) == 1 and now != earlier, "the schedule runs")
+        before = set(omissions(lab, tree))
+        write_file(tree / "table", b"in the backup")
+        lab.admin("backup", "--to", backup)
+        write_file(tree / "table", b"overwritten", 0)
+        return set(omissions(lab, tree)) == before
+
+    def has_run_twice() -> bool:
+        seen.update(omissions(lab, tree))
+        return len(seen) >= known + 2
+
+    lab.up()
+    tree, backup, store = make_tree(lab), lab.scratch / "backup", lab.flag("meta-0", "--store")
+    write_file(tree / "table", b"good")
+    lab.catena("snapshot", "schedule", tree, "--every", "10s", "--keep", 1)
+    wait_until(back_up_between_two_runs, "the file is overwritten before another snapshot has it", 120)
+    lab.kill("meta-0")
+    assert "/table" in lab.admin("restore volume", "--from", backup, "--store", store, "--replace").stdout
+    lab.do("start", "meta-0")
+    wait_until(lambda: lab.admin("restore finish", check=False).status == 0, "the restore is finished", 60)
+    known = len(seen := set(omissions(lab, tree)))
+    wait_until(has_run_twice, "the schedule goes on", 60)
+    assert is_eio(attempt(read_file, tree / "table"))
+    versions = [attempt(read_file, tree / ".snapshots" / name / "table") for name in omissions(lab, tree)]
+    expect(b"good" in versions, f"the snapshots have {versions}")
+    expect(len(versions) <= 3, f"the schedule has kept {len(versions)} snapshots")

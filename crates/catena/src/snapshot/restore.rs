@@ -153,6 +153,11 @@ fn metadata_if_present(path: &Path) -> Result<Option<Metadata>> {
     }
 }
 
+/// A file that its snapshot has left out is reported with the snapshot's other omissions.
+fn is_left_out(metadata: &Metadata) -> bool {
+    metadata.is_file() && metadata.ctime() == 0
+}
+
 impl Plan {
     fn new(source: &Path, destination: &Path, replace: bool) -> Result<Self> {
         let present = metadata_if_present(destination)?;
@@ -170,7 +175,9 @@ impl Plan {
 
     fn add(&mut self, source: PathBuf, destination: PathBuf) -> Result<()> {
         let present = metadata_if_present(&self.top.join(&destination))?;
-        match present.map(|present| present.is_dir()).zip(Some(source.symlink_metadata()?.is_dir())) {
+        let found = source.symlink_metadata()?;
+        match present.map(|present| present.is_dir()).zip(Some(found.is_dir())) {
+            _ if is_left_out(&found) => {}
             Some((true, true)) => {
                 for name in fs::read_dir(&source).with_context(|| show(&source))? {
                     let name = name?.file_name();
@@ -268,7 +275,7 @@ fn make_directories(source: PathBuf, staged: PathBuf, items: &mut Vec<Item>) -> 
                 waiting.push((item.source.join(&name), item.staged.join(name)));
             }
         }
-        items.push(item);
+        items.extend(Some(item).filter(|item| !is_left_out(&item.metadata)));
     }
     Ok(())
 }

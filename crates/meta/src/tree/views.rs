@@ -1,10 +1,32 @@
 //! Reads inodes and directories as clients see them: live, or as *views* in a [snapshot](super::snapshots).
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 use catena_types::{InodeId, Layout, Origin, Origins};
 use catena_wire::meta::{Error, Kind, Name, SNAPSHOTS_DIRECTORY};
 
 use super::{Link, Record, Snapshot, Tree, Version, digest};
+
+/// What stands under the name of each file that a snapshot has left out. It has a byte, so that a read needs its layout, which
+/// is refused. No other file has a change time of zero.
+static LEFT_OUT: LazyLock<(Record, Layout)> = LazyLock::new(|| {
+    let record = Record {
+        kind: Kind::File,
+        permissions: 0o444,
+        uid: 0,
+        gid: 0,
+        links: 1,
+        device: 0,
+        size: 1,
+        accessed: Default::default(),
+        modified: Default::default(),
+        changed: Default::default(),
+        has_xattrs: false,
+        detail: None,
+    };
+    (record, Layout::default())
+});
 
 /// A member of a snapshot, as it was when the snapshot was taken.
 #[derive(Clone, Copy, Debug)]
@@ -19,6 +41,18 @@ pub struct View<'tree> {
     pub layout: &'tree Layout,
     /// `None` if the member has not changed since.
     version: Option<&'tree Version>,
+}
+
+impl View<'_> {
+    /// Whether it stands for the files that its snapshot has left out.
+    pub fn is_left_out(&self) -> bool {
+        self.inode == self.left_out()
+    }
+
+    /// That view has the snapshot's own ID for its number, which no inode has.
+    fn left_out(&self) -> InodeId {
+        InodeId(u64::from(self.snapshot.root.volume_number()) << InodeId::NUMBER_BITS | self.snapshot_id)
+    }
 }
 
 /// A directory entry as a client sees it. In a snapshot, it leads to a view.
@@ -39,7 +73,9 @@ impl<'tree> Listed<'tree> {
 impl Tree {
     /// `None` for a live inode, and in a snapshot that has been deleted.
     pub fn view(&self, inode: InodeId) -> Option<View<'_>> {
-        let (snapshot_id, member) = self.snapshots.member_of(inode)?;
+        let Some((snapshot_id, member)) = self.snapshots.member_of(inode) else {
+            return self.left_out_view(inode);
+        };
         let snapshot = self.snapshots.table.get(&snapshot_id).filter(|snapshot| !snapshot.is_deleted)?;
         let version = self.snapshots.version_in(snapshot_id, member);
         let (record, layout) = match version {
@@ -47,6 +83,14 @@ impl Tree {
             None => self.inodes.get(&member).map(|live| (&live.record, &live.layout))?,
         };
         Some(View { inode, member, snapshot_id, snapshot, record, layout, version })
+    }
+
+    fn left_out_view(&self, inode: InodeId) -> Option<View<'_>> {
+        let snapshot_id = inode.0 % (1 << InodeId::NUMBER_BITS);
+        let snapshot = self.snapshots.table.get(&snapshot_id).filter(|snapshot| !snapshot.is_deleted)?;
+        let (record, layout) = &*LEFT_OUT;
+        Some(View { inode, member: inode, snapshot_id, snapshot, record, layout, version: None })
+            .filter(View::is_left_out)
     }
 
     /// Where a view has its chunks. None of them is stored under the view's own number.
@@ -133,10 +177,15 @@ impl Tree {
     }
 
     /// An entry that leads to no member is a `.snapshots`, which snapshots do not hold, or a file that was left out.
+    /// That keeps its name, so that no program takes the directory for complete.
     pub(super) fn entry_of_view(&self, view: &View, cookie: u64) -> Option<Listed<'_>> {
         let preserved = self.snapshots.entry_in(view.snapshot_id, view.member, cookie);
         let link = preserved.or_else(|| self.entries.get(&(view.member, cookie)));
         let entry = Listed::new((cookie, link.filter(|_| cookie < view.snapshot_id)?));
-        Some(Listed { inode: self.snapshots.view_of(view.snapshot_id, entry.inode)?, ..entry })
+        let left_out = || (entry.kind == Kind::File).then(|| view.left_out());
+        Some(Listed {
+            inode: self.snapshots.view_of(view.snapshot_id, entry.inode).or_else(left_out)?,
+            ..entry
+        })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A file is *incomplete* in a snapshot if it has dropped writes that no sync has reported, or if it is *left out*. A scheduled
 //! snapshot leaves out the files of an expired writer. That host may only be cut off: taking its leases would drop its writes,
-//! and if it kept them, it would change the snapshot's chunks in place.
+//! and if it kept them, it would change the snapshot's chunks in place. Such a file keeps its name, and cannot be read.
 //!
 //! With [`Feature::SnapshotOmissions`] the record is in the tree. Without, only the leader that took the snapshot has it,
 //! and no file is left out.
@@ -96,17 +96,34 @@ impl Volume {
         Ok(Reply::Omissions(omissions.map(|it| it.files.clone()).unwrap_or_default()))
     }
 
-    /// Those of a schedule's snapshots, given oldest first, that may have the last version of a file which the newest has left out.
-    pub(super) fn last_holders_of_left_out(&self, ids: &[u64]) -> BTreeSet<u64> {
-        let newest = ids.last().and_then(|&id| self.omissions_of(id));
+    /// Those of a schedule's snapshots, given oldest first, that it may delete while it keeps the newest `keep`.
+    ///
+    /// A kept snapshot that lacks a file keeps the last one before it that has the file in full. And any snapshot from before
+    /// a loss may have a damaged file's last good version. As none was deleted since, those are the oldest.
+    pub(super) fn expired_snapshots(&self, ids: &[u64], keep: usize) -> Vec<u64> {
+        let is_restoring = self.tree.spared_below > 0;
+        let end = if is_restoring { 0 } else { ids.len().saturating_sub(keep) };
+        let start = if self.tree.doubts.count() > 0 || self.has_lost_files() { keep.min(end) } else { 0 };
+        // Those that are left out are named first.
         let has_unnamed =
             |it: &Omissions| it.count > MAX_OMISSIONS as u64 && it.files.iter().all(|it| it.is_left_out);
-        if newest.is_some_and(has_unnamed) {
-            return ids.iter().copied().collect();
+        if start == end || ids[end..].iter().any(|&id| self.omissions_of(id).is_some_and(has_unnamed)) {
+            return Vec::new();
         }
-        let left_out = newest.into_iter().flat_map(|it| &it.files).filter(|file| file.is_left_out);
-        let last_holder =
-            |file: &Omission| ids.iter().rfind(|&&id| self.tree.snapshots.view_of(id, file.inode).is_some());
-        left_out.filter_map(last_holder).copied().collect()
+        let lacked_by = |id| {
+            BTreeSet::from_iter(self.omissions_of(id).iter().flat_map(|it| &it.files).map(|it| it.inode))
+        };
+        let (mut sought, mut expired) = (BTreeSet::new(), Vec::new());
+        for (position, &id) in ids.iter().enumerate().rev() {
+            let (lacked, count) = (lacked_by(id), sought.len());
+            sought.retain(|&file| lacked.contains(&file) || self.tree.snapshots.view_of(id, file).is_none());
+            if position >= end {
+                sought.extend(lacked);
+            } else if position >= start && sought.len() == count {
+                expired.push(id);
+            }
+        }
+        expired.reverse();
+        expired
     }
 }

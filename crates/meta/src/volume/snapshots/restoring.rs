@@ -25,6 +25,8 @@ impl Volume {
         let source = self.tree.view(view).filter(|it| it.record.kind == Kind::File).ok_or(Error::Invalid)?;
         if new.kind != Kind::File || new.wants_ownership {
             return Err(Error::Invalid.into());
+        } else if source.is_left_out() {
+            return Err(Error::Damaged.into());
         }
         let (old, layout) = (source.record.clone(), source.layout.clone());
         let is_dense = self.tree.is_dense_view(&source);

@@ -239,11 +239,10 @@ impl Volume {
             });
         }
         let own = Vec::from_iter(self.snapshots_of_schedule(run.key).map(|(id, _)| id));
-        let needed = self.last_holders_of_left_out(&own);
-        let oldest = own[..own.len().saturating_sub(keep as usize)].iter().find(|id| !needed.contains(id))?;
+        let oldest = *self.expired_snapshots(&own, keep as usize).first()?;
         Some(Operation::DeleteSnapshot {
             directory,
-            name: self.tree.snapshots.table[oldest].name.clone(),
+            name: self.tree.snapshots.table[&oldest].name.clone(),
             requester,
         })
     }

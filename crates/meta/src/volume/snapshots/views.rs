@@ -74,6 +74,7 @@ impl Volume {
     fn view_info(&self, inode: InodeId, want: Want, serial: Serial) -> Result<InodeInfo, Error> {
         let view = self.tree.view(inode).ok_or(Error::Stale)?;
         match (want, view.record.kind) {
+            (Want::Read | Want::Cache, _) if view.is_left_out() => return Err(Error::Damaged),
             (Want::Name | Want::Status, _) | (Want::Read | Want::Cache, Kind::File) => {}
             (_, Kind::File) => return Err(Error::Immutable),
             (_, Kind::Directory) => return Err(Error::IsDirectory),
@@ -87,7 +88,8 @@ impl Volume {
             attributes: attributes(view.record, view.layout.chunk_count(), 0),
             target: view.record.target(),
             names: true,
-            grant: sends_layout.then(|| (LeaseMode::Cached, self.layout_to_send(inode, view.layout))),
+            grant: (sends_layout && !view.is_left_out())
+                .then(|| (LeaseMode::Cached, self.layout_to_send(inode, view.layout))),
             quota_grant: 0,
             is_immutable: true,
             frozen_below: view.snapshot.frozen_below,

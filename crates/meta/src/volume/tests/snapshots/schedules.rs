@@ -3,6 +3,7 @@
 use catena_wire::meta::{Schedule, ScheduleInfo};
 
 use super::*;
+use crate::tree::Change;
 
 const INTERVAL: Duration = Duration::from_secs(20);
 
@@ -119,6 +120,40 @@ fn a_schedule_leaves_a_file_out_only_at_a_level_that_can_record_that() {
         assert_eq!(rig.volume.tree.snapshots.table.len(), snapshots, "level {level}");
         assert_eq!(rig.volume.scheduler.failing_count(), 1 - snapshots as u64, "level {level}");
     }
+}
+
+#[test]
+fn a_files_last_snapshot_stays_while_any_kept_one_has_left_it_out() {
+    const KEEP: usize = 3;
+    for is_emptied in [false, true] {
+        let mut rig = Rig::new();
+        rig.volume.raise_format_level(catena_types::FormatLevel::NEWEST);
+        let inode = rig.make_written("results", 10);
+        rig.call(B, schedule(ROOT, KEEP as u32, Requester::ROOT)).unwrap();
+        rig.pass(INTERVAL / 4);
+        let holder = *rig.volume.tree.snapshots.table.keys().next().unwrap();
+        rig.info(A, acquire(inode, Want::Own));
+        rig.peer(A).behaviour = Behaviour::Silent;
+        rig.pass(INTERVAL * 5);
+        rig.call(B, if is_emptied { truncate(inode, 0) } else { unlink("results") }).unwrap();
+        for run in 1..=KEEP {
+            rig.pass(INTERVAL);
+            assert_eq!(rig.volume.tree.snapshots.table.contains_key(&holder), run < KEEP, "after run {run}");
+        }
+    }
+}
+
+#[test]
+fn a_schedule_deletes_nothing_during_a_restore() {
+    let mut rig = Rig::with_snapshots();
+    rig.call(A, schedule(ROOT, 1, Requester::ROOT)).unwrap();
+    rig.pass(INTERVAL / 4);
+    rig.volume.change(Change::SparedBelow(rig.volume.tree.next_number));
+    rig.pass(INTERVAL * 3);
+    assert_eq!(rig.snapshot_names(ROOT).len(), 4);
+    rig.volume.change(Change::SparedBelow(0));
+    rig.pass(INTERVAL);
+    assert_eq!(rig.snapshot_names(ROOT).len(), 1);
 }
 
 #[test]
