@@ -108,6 +108,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [A threaded program's copy, punch or truncate destroyed or hid synced bytes](a-siblings-time-was-taken-for-the-threads.md) | lost data |
 | [`abandon` erases chains that its listing had not shown](abandon-erases-chains-that-it-did-not-list.md) | lost data |
 | [A write that its sender had given up stored another file's bytes](abandoned-write-stored-another-files-bytes.md) | lost data |
 | [An abrupt exit gave up its writes on a healthy cluster](abrupt-exit-gave-up-on-a-healthy-cluster.md) | lost data |
@@ -138,6 +139,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a fence on a lone member, two drives could outvote the third](fence-let-two-drives-outvote-the-third.md) | lost data |
 | [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
 | [A file's contents were taken for a log batch](file-contents-taken-for-a-log-batch.md) | lost data |
+| [Python: `flush` and `close` succeeded without text that `write` had accepted](flush-succeeded-without-refused-text.md) | lost data |
 | [With pages of 64 KiB, freeing a buffer zeroed the next one](freeing-a-buffer-zeroed-its-neighbour.md) | lost data |
 | [A host that had been frozen redid a shared write over another host's synced bytes](frozen-host-redid-a-shared-write.md) | lost data |
 | [Python: a transaction committed an open text file as empty](fsspec-commit-emptied-an-open-text-file.md) | lost data |
@@ -151,6 +153,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a second start or a forked child dropped a transaction's files](fsspec-transaction-lost-drafts-and-modes.md) | lost data |
 | [Python: `put_file(mode="create")` could overwrite a file](fsspec-upload-overwrote-despite-create.md) | lost data |
 | [A full cluster drops writes that it has accepted](full-cluster-drops-accepted-writes.md) | lost data |
+| [A full layout dropped writes that had returned](full-layout-dropped-accepted-writes.md) | lost data |
 | [fsspec's `get` and `put` emptied a file whose local path was the file itself](get-or-put-onto-itself-empties-the-file.md) | lost data |
 | [A host's own growth of a file did not reach the file's aliases](growth-missed-the-aliases.md) | lost data |
 | [A signal handler's exception swallowed the report of lost writes](handler-swallowed-the-report-of-a-loss.md) | lost data |
@@ -233,6 +236,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A resync overwrote good copies of a block with a corrupt one](resync-overwrote-good-blocks.md) | lost data |
 | [A backup whose last request was retried counted as two](retried-backup-counted-twice.md) | lost data |
 | [A chain that resumes from an older copy loses a fence, and the fenced write lands](rollback-loses-a-fence.md) | lost data |
+| [A schedule deleted the only snapshot that had a file's good version](schedule-deleted-a-files-last-good-snapshot.md) | lost data |
 | [A scheduled snapshot failed a cut-off host's descriptors, and dropped its stores](schedule-took-a-cut-off-hosts-synced-files.md) | lost data |
 | [A repeated move between volumes published a file with dropped writes](second-move-published-a-file-with-dropped-writes.md) | lost data |
 | [Two syncs of one descriptor and a crash could hide another host's dropped writes](second-sync-and-a-crash-hid-a-loss.md) | lost data |
@@ -266,6 +270,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A `write` dropped the page that a `read` was filling, and `msync` succeeded](write-dropped-the-page-that-a-read-was-filling.md) | lost data |
 | [A write into an unreadable block was acknowledged, and destroyed the block](write-into-unreadable-block-destroyed-it.md) | lost data |
 | [Writers of a shared file that were cut off together lost their unsynced slices](writers-cut-off-together-lost-their-slices.md) | lost data |
+| [A full cluster dropped small writes, and appends to sparse files](writes-were-promised-less-room-than-they-took.md) | lost data |
 | [An absentee's unfinished write was merged although the chain had begun a later one](absentees-write-was-merged-beneath-a-later-one.md) | wrong answer |
 | [After `catena accept`, a file whose lost bytes give `EIO` can be published](accepted-file-with-lost-bytes-can-be-published.md) | wrong answer |
 | [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
@@ -309,6 +314,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A hidden caller's append gave `EINTR` at SIGTERM, and took effect](hidden-append-took-effect-after-eintr.md) | wrong answer |
 | [A hidden caller can race with a refusal or a truncate](hidden-caller-races-with-a-refusal-or-a-truncate.md) | wrong answer |
 | [A host could cache old bytes just after a rollback](host-can-cache-old-bytes-after-a-rollback.md) | wrong answer |
+| [A snapshot that had left a file out looked complete to programs](incomplete-snapshot-looked-complete.md) | wrong answer |
 | [Killing a process can leave part of an overwrite that an io_uring worker was submitting](killed-ring-worker-tears-a-chunk.md) | wrong answer |
 | [Killing a process left part of its `write`](killed-writer-left-part-of-a-write.md) | wrong answer |
 | [Growth by a writer that was killed was never announced](killed-writers-growth-was-not-announced.md) | wrong answer |
@@ -351,6 +357,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A file's owner counted too few blocks after `fallocate`](owner-counted-too-few-blocks.md) | wrong answer |
 | [The host that owned a file ended a call before a size that another host had seen](owner-missed-a-size-that-another-host-had-seen.md) | wrong answer |
 | [A writer tells the chain an outdated size, which hides a lost append or a filled gap](owner-names-the-size-at-its-grant.md) | wrong answer |
+| [A fenced write landed after a power cut of the fence's only copy](power-cut-hid-a-fence-on-one-copy.md) | wrong answer |
 | [Release 0.2.0's `catena trust --accept-data-loss` makes an upgraded cluster serve an old store](previous-trust-dismisses-witnesses.md) | wrong answer |
 | [A punch on full drives gave `ENOTCONN`](punch-gave-enotconn-on-full-drives.md) | wrong answer |
 | [Punched bytes came back after a crash](punched-bytes-come-back.md) | wrong answer |
@@ -390,6 +397,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
 | [An append that outlasted its lease was not announced to a new follower](slow-append-was-not-announced.md) | wrong answer |
 | [A slow raise of the remembered size could hide a smaller size that the kernel had learned since](slow-raise-hid-a-smaller-size.md) | wrong answer |
+| [A read that was slow to submit tore a chunk, or ended where the file never did](slow-submission-was-taken-for-finished.md) | wrong answer |
 | [`splice` ended early after another host's truncate had returned](splice-ended-early-after-a-truncate.md) | wrong answer |
 | [A read of over 16 MiB that reaches a bad chunk returns a short count](split-read-hides-a-later-error.md) | wrong answer |
 | [A supervisor that was short of cores paused a frozen mount's mappers too late](starved-supervisor-paused-too-late.md) | wrong answer |
@@ -547,6 +555,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Relayed writes stopped for good when a chain's head changed](relay-with-old-chain-table.md) | hang or crash |
 | [`catena remount` hung a mount that its program was stored on](remount-hangs-the-mount-that-holds-its-program.md) | hang or crash |
 | [A remount succeeds although the new process cannot serve](replacement-is-not-checked-before-it-serves.md) | hang or crash |
+| [Replacing a fragmented file deposed every meta leader in turn](replacing-a-fragmented-file-deposed-every-leader.md) | hang |
 | [After its member restarted, writes to a chain on full drives waited instead of failing](restart-made-writes-to-a-full-chain-wait.md) | hang or crash |
 | [A restarted meta server did not stand by while chains were unproven](restarted-meta-did-not-stand-by.md) | hang |
 | [`restore table` never hears a server that has a failed drive](restore-table-ignores-a-server-with-a-failed-drive.md) | hang or crash |
@@ -579,6 +588,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write waited 20 s for another host's stores](write-waited-for-another-hosts-stores.md) | hang |
 | [Writes to a mapped file that another host renamed deadlocked the mount](writes-to-a-renamed-mapped-file-deadlock.md) | hang or crash |
 | [One zeroed sector of its index made the whole of a last copy unreadable](zeroed-index-sector-closed-a-last-copy.md) | hang or crash |
+| [Python: every forked worker failed under conda's Python](forked-workers-failed-under-condas-python.md) | crash |
 | [A standby that had been frozen started a second serving process](frozen-standby-started-a-second-serving-process.md) | crash |
 | [A killed supervisor failed every job on its host](killed-supervisor-failed-its-hosts-jobs.md) | crash |
 | [A supervisor that was killed during `catena remount` ended the mount](supervisor-killed-in-a-handover-ended-the-mount.md) | crash |
@@ -735,6 +745,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A file that its dead owner had never written failed every host's `fsync`](unused-grant-counted-as-lost-writes.md) | broken promise |
 | [A volume that was started by mistake stops all backups](unused-volume-stops-backups.md) | broken promise |
 | [An asynchronous write gave `EIO` because it began where another ended](write-after-a-plain-write-gave-eio.md) | broken promise |
+| [A full drive could refuse a write while the space for it was being freed](write-missed-space-that-was-being-freed.md) | needless error |
 | [Writes that returned during a shutdown were lost](writes-that-returned-during-a-shutdown-were-lost.md) | broken promise |
 | [A zeroed sector of the log cost the whole drive](zeroed-log-sector-cost-the-drive.md) | broken promise |
 | [A killed appender that had not been reaped made `catena remount` fail](zombie-appender-blocks-remounts.md) | broken promise |

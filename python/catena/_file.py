@@ -408,7 +408,9 @@ class File(io.BufferedIOBase):
 
     def _check_no_gap(self) -> None:
         if self._gaps or self._kept:
-            raise OSError(self._gap_errno, "a write did not finish, so the file may lack some bytes", self.name)
+            raise OSError(
+                self._gap_errno, "a write did not finish, so the file may lack some bytes", self.name
+            )
 
     def _read_at_most(self, length: int, offset: int) -> bytes:
         """The file may grow after its size is known, so a read that fills its buffer is repeated."""
