@@ -18,6 +18,7 @@ pub mod check;
 mod collection_failures;
 mod collector;
 mod drive_witnesses;
+mod inbox;
 mod leadership;
 mod lineage;
 mod log;
@@ -32,6 +33,7 @@ mod term;
 mod tree;
 mod volume;
 mod witnesses;
+mod work;
 mod worker;
 
 use std::net::{IpAddr, SocketAddr};

@@ -1,11 +1,10 @@
 //! One term as leader: drives a [`Volume`] with the clock, the store and the worker.
 //!
 //! The volume is under one lock, which is never held across I/O. Requests do not wait for the lock. They are
-//! queued in an inbox that one task at a time serves, so the runtime's other threads stay free to keep
+//! queued in an [`Inbox`] that one task at a time serves, so the runtime's other threads stay free to keep
 //! connections alive. One thread commits, so each group holds whatever arrived while the one before it was on
 //! its way.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -24,6 +23,7 @@ use catena_wire::{CredentialsId, Peer, Scope, task};
 use tokio::sync::{Notify, oneshot, watch};
 
 use crate::drive_witnesses::{Absences, Fleet, Interruption, Need, Recorder, Roster};
+use crate::inbox::{Inbox, Turn};
 use crate::log::Writer;
 use crate::rollbacks::OwnVolume;
 use crate::stalled_commits::CommitWatch;
@@ -34,7 +34,6 @@ use crate::worker;
 
 /// How long an answer waits for proof that this server still leads, before the client is sent elsewhere.
 const VALIDITY_WAIT: Duration = Duration::from_millis(200);
-const REQUESTS_PER_BATCH: usize = 32;
 /// How often the thread that commits looks after the witnesses, while there is nothing to commit.
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -44,7 +43,7 @@ pub struct Term {
     pub chunks: ChunkClient,
     pub volume: VolumeId,
     state: Mutex<State>,
-    inbox: Mutex<Inbox>,
+    inbox: Mutex<Inbox<Queued>>,
     /// There is something to commit, or the term has ended.
     changed: Condvar,
     ended: AtomicBool,
@@ -73,22 +72,21 @@ struct State {
 }
 
 impl State {
-    fn ticket_for(&mut self, sender: oneshot::Sender<Response>) -> Ticket {
+    fn serve(&mut self, (input, sender): Queued) {
         self.tickets += 1;
-        self.waiting.insert(Ticket(self.tickets), sender);
-        Ticket(self.tickets)
+        let ticket = Ticket(self.tickets);
+        self.waiting.insert(ticket, sender);
+        let Some((scope, id, address, request)) = input else { return self.volume.barrier(ticket) };
+        let joiner = if let Request::Join(join) = &request { Some(join.client) } else { None };
+        self.volume.request_within(&scope, id, ticket, request, now());
+        joiner.inspect(|&client| self.volume.record_address(&scope, client, address));
     }
 }
 
 /// A request with its sender, or `None` for a barrier.
 type Input = Option<(Scope, CredentialsId, IpAddr, Request)>;
-
-/// Bounded by the calls that each connection may have in flight.
-#[derive(Default)]
-struct Inbox {
-    inputs: VecDeque<(Input, oneshot::Sender<Response>)>,
-    is_being_served: bool,
-}
+/// With the channel for its answer.
+type Queued = (Input, oneshot::Sender<Response>);
 
 fn now() -> Time {
     Time { moment: Moment::now(), wall: Timestamp::now() }
@@ -250,7 +248,12 @@ impl Term {
         let (sender, answer) = oneshot::channel();
         let is_being_served = {
             let mut inbox = self.inbox.lock();
-            inbox.inputs.push_back((input, sender));
+            match input {
+                Some((.., Request::Poll(_) | Request::Join(_))) => {
+                    inbox.push_renewal((input, sender), Moment::now())
+                }
+                _ => inbox.push((input, sender)),
+            }
             std::mem::replace(&mut inbox.is_being_served, true)
         };
         if !is_being_served {
@@ -264,26 +267,18 @@ impl Term {
 
     /// Serves one batch of requests, and leaves the rest to a new task.
     fn serve_inbox(self: &Arc<Self>) {
-        let mut inbox = self.inbox.lock();
-        let count = inbox.inputs.len().min(REQUESTS_PER_BATCH);
-        let inputs = Vec::from_iter(inbox.inputs.drain(..count));
-        drop(inbox);
         self.with_state(|state| {
-            for (input, sender) in inputs.into_iter().filter(|_| !self.has_ended()) {
-                let ticket = state.ticket_for(sender);
-                match input {
-                    Some((scope, id, address, request)) => {
-                        let joiner =
-                            if let Request::Join(join) = &request { Some(join.client) } else { None };
-                        state.volume.request_within(&scope, id, ticket, request, now());
-                        joiner.inspect(|&client| state.volume.record_address(&scope, client, address));
-                    }
-                    None => state.volume.barrier(ticket),
-                }
+            // Taken under the lock, so that no tick misses a renewal that is neither in the inbox nor served.
+            let Turn { renewals, others } = self.inbox.lock().take_turn();
+            for (arrived, renewal) in renewals.into_iter().filter(|_| !self.has_ended()) {
+                state.volume.set_unread_since(Some(arrived));
+                state.serve(renewal);
             }
+            state.volume.set_unread_since(self.inbox.lock().unread_since());
+            others.into_iter().filter(|_| !self.has_ended()).for_each(|other| state.serve(other));
         });
         let mut inbox = self.inbox.lock();
-        inbox.is_being_served = !inbox.inputs.is_empty();
+        inbox.is_being_served = !inbox.is_empty();
         if inbox.is_being_served {
             let term = self.clone();
             task::spawn(async move { term.serve_inbox() });
@@ -295,6 +290,7 @@ impl Term {
     fn with_state<T>(self: &Arc<Self>, action: impl FnOnce(&mut State) -> T) -> T {
         let (mut replies, mut jobs) = (Vec::new(), Vec::new());
         let mut state = self.state.lock();
+        state.volume.set_unread_since(self.inbox.lock().unread_since());
         let result = action(&mut state);
         for output in state.volume.take_outputs() {
             match output {

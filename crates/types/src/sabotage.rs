@@ -200,6 +200,10 @@ bugs! {
     SharedLocksOvertake,
     /// Shared locks wait for as long as an exclusive one does, although its holders may be waiting for them.
     SharedLocksPauseForEver,
+    /// A meta leader that hears nobody takes expired sessions' leases for its own repairs and appends.
+    LeaseTakenDuringIsolation,
+    /// Meta counts a client as silent while the client's renewal waits in meta's inbox.
+    BacklogTakenForSilence,
     /// Meta promises room again as soon as it has been written, before the drives have been measured anew.
     SpentRoomForgotten,
     /// The manager offers every volume all the room.
@@ -361,6 +365,8 @@ impl Bug {
         Self::ReadIgnoresRangeLeases,
         Self::LeasedWhileCreated,
         Self::OverwriterTakenForAppender,
+        Self::LeaseTakenDuringIsolation,
+        Self::BacklogTakenForSilence,
     ];
 }
 

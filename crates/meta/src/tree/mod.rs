@@ -44,6 +44,8 @@ pub use totals::Totals;
 pub use views::Listed;
 pub use write_history::{LastWrite, WriteHistory, WritePattern};
 
+use crate::work::count_step;
+
 /// The bounds of a range over all clients.
 pub const FIRST_CLIENT: ClientId = ClientId(0);
 pub const LAST_CLIENT: ClientId = ClientId(u64::MAX);
@@ -288,7 +290,10 @@ impl Tree {
     }
 
     pub fn writers_of(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
-        self.writers.range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT)).map(|(_, client)| *client)
+        self.writers
+            .range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT))
+            .inspect(|_| count_step())
+            .map(|(_, client)| *client)
     }
 
     /// The reservations that share a byte with `bytes`, last first.
@@ -358,6 +363,7 @@ fn overlapping(
 ) -> impl Iterator<Item = (Range<u64>, ClientId)> {
     let before_end = table.range((inode, 0)..(inode, range.end)).rev();
     before_end
+        .inspect(|_| count_step())
         .map(|(&(_, start), &(end, client))| (start..end, client))
         .take_while(move |(held, _)| held.end > range.start && !range.is_empty())
 }

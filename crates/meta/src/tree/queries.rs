@@ -5,6 +5,7 @@ use catena_wire::meta::{Error, Kind, Meta, Proposal};
 use catena_wire::{Service, encoding};
 
 use super::{HeldLock, Inode, SessionState, Taint, Tree};
+use crate::work::count_step;
 
 /// Every grant carries a whole layout, in one message. The rest of the message is room for the chunks of writes that
 /// were admitted below this limit, and are not bound yet.
@@ -42,6 +43,7 @@ impl Tree {
     }
 
     pub fn is_expired(&self, client: ClientId) -> bool {
+        count_step();
         matches!(self.sessions.get(&client), Some(SessionState::Expired { .. }))
     }
 

@@ -13,6 +13,7 @@ use super::journal::Gate;
 use super::waiters::{Waiter, is_for_stores};
 use super::{Attempt, AttemptError, Output, Ticket, Volume};
 use crate::tree::{Change, Outcome};
+use crate::work::count_step;
 
 /// How many calls of one session may wait. Some of its connection's capacity must stay free, or the
 /// commit or the unlock that those calls wait for could be stuck behind them.
@@ -120,6 +121,7 @@ impl Volume {
 
     /// `calls` is given for a call that has no place among the waiting calls yet: how many its session has in progress.
     pub(super) fn attempt(&mut self, mut waiter: Waiter, calls: Option<usize>) {
+        count_step();
         self.contention.begin_attempt();
         self.waiters.last_blocked = None;
         let outcome = self.resume(&waiter);

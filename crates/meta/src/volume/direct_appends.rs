@@ -221,8 +221,7 @@ impl Volume {
                 || self.backlogs.has_records_of_others(inode, client)
         };
         let is_forgotten = || self.tree.orphans.contains(&inode) && self.leases.get(inode, client).is_none();
-        self.sessions.get(&client).is_none()
-            || self.tree.is_expired(client) && (is_wanted() || is_forgotten())
+        self.sessions.get(&client).is_none() || self.has_forfeited(client) && (is_wanted() || is_forgotten())
     }
 
     /// Returns false if a write into a hole has had one of the record's chunks bound on another chain.

@@ -49,8 +49,7 @@ impl Volume {
     pub(super) fn acquire(&mut self, context: CallContext, inode: InodeId, want: Want) -> Attempt<InodeInfo> {
         let client = context.client;
         if want == Want::StatusIfHeard {
-            let writers = [Right::Owned, Right::SharedWrite].map(|it| self.leases.holders_of(inode, it));
-            if writers.into_iter().flatten().any(|writer| self.tree.is_expired(writer)) {
+            if self.has_expired_writer(inode) {
                 return Err(Error::WriterIsSilent.into());
             }
             return self.acquire(context, inode, Want::Status);
@@ -162,12 +161,12 @@ impl Volume {
             let written = self.tree.is_being_written(inode) && self.leases.owner(inode).is_none();
             if readers.is_none() && !written {
                 self.shared.remove(&inode);
-            } else if self.tree.writers_of(inode).any(|writer| self.tree.is_expired(writer)) {
+            } else if self.has_expired_writer(inode) {
                 // Hosts that fell silent together get time to return together.
                 let due = self.unshare_at.get(&inode).copied();
                 let due = due.or(self.users(inode).next().map(|_| self.now.moment + RECONNECTION_TIME));
                 match due {
-                    Some(due) if self.now.moment < due => _ = still_due.insert(inode, due),
+                    Some(due) if self.heard_until() < due => _ = still_due.insert(inode, due),
                     Some(_) => self.unshare(inode),
                     None => {}
                 }
@@ -216,7 +215,7 @@ impl Volume {
         let holders = |right| self.leases.holders_of(inode, right);
         for client in holders(Right::SharedRead).chain(holders(Right::SharedWrite)).collect::<Vec<_>>() {
             if self.tree.is_expired(client) {
-                self.take_mode(inode, client, true);
+                self.take_mode_if_forfeited(inode, client);
             } else {
                 self.send_recall(inode, client, false, true);
             }
@@ -238,11 +237,10 @@ impl Volume {
         if self.tree.is_expired(owner) {
             // An answer that ignores its buffered writes is right only if they are lost for good.
             // Stores change no size, and the users of shared memory would fail without them.
-            if self.may_have_unsynced_writes(inode, owner) || !self.tree.locked_mappings.contains_key(&inode)
-            {
-                self.take_mode(inode, owner, true);
-            }
-            return Ok(None);
+            let may_keep = !self.may_have_unsynced_writes(inode, owner)
+                && self.tree.locked_mappings.contains_key(&inode);
+            let is_decided = may_keep || self.take_mode_if_forfeited(inode, owner);
+            return if is_decided { Ok(None) } else { Err(AttemptError::Wait(inode)) };
         }
         if let Some(report) =
             self.leases.report.filter(|report| report.inode == inode && report.query > context.arrived)
@@ -356,9 +354,9 @@ impl Volume {
         {
             self.contention.record_conflict(inode, self.now.moment);
         }
-        let expired =
-            self.leases.holders_of(inode, Right::SharedWrite).filter(|&it| self.tree.is_expired(it));
-        Vec::from_iter(expired).into_iter().for_each(|writer| self.take_mode(inode, writer, true));
+        for writer in Vec::from_iter(self.forfeits.shared_writers_of(inode)) {
+            self.take_mode_if_forfeited(inode, writer);
+        }
         let has_other_writers = self.leases.holders_of(inode, Right::SharedWrite).next().is_some();
         // Ownership would have to wait until the others' appends are written, which is slow on a full link.
         let has_other_writers = has_other_writers || self.backlogs.has_records_of_others(inode, client);

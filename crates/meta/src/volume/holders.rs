@@ -9,6 +9,7 @@ use catena_wire::meta::Serial;
 
 use super::leases::{Hold, Report, Right};
 use crate::tree::{FIRST_CLIENT, LAST_CLIENT};
+use crate::work::count_step;
 
 /// The rights that a hold carries.
 pub type Rights = [Option<Right>; 6];
@@ -56,6 +57,7 @@ impl HolderSet {
 
 impl Leases {
     pub fn get(&self, inode: InodeId, client: ClientId) -> Option<&Hold> {
+        count_step();
         match self.inodes.get(&inode)? {
             Holders::One(holder, hold) => (*holder == client).then_some(hold),
             Holders::Many(set) => set.holds.get(&client),
@@ -78,7 +80,7 @@ impl Leases {
         let one = one.filter(|(_, hold)| hold.rights().contains(&Some(right))).map(|(client, _)| client);
         let many =
             set.into_iter().flat_map(move |it| it.rights.range((right, FIRST_CLIENT)..=(right, LAST_CLIENT)));
-        one.into_iter().chain(many.map(|(_, client)| *client))
+        one.into_iter().chain(many.map(|(_, client)| *client)).inspect(|_| count_step())
     }
 
     pub fn owner(&self, inode: InodeId) -> Option<ClientId> {

@@ -232,9 +232,11 @@ impl Volume {
         let run_out = self.tree.is_directory(inode)
             && self.leases.get(inode, client).is_some_and(|hold| hold.until <= self.now.moment);
         // An expired session has no names leases left.
-        if right != Right::Names && (run_out || self.tree.is_expired(client)) {
+        if right != Right::Names && run_out {
             self.take_mode(inode, client, true);
             return true;
+        } else if right != Right::Names && self.tree.is_expired(client) {
+            return self.take_mode_if_forfeited(inode, client);
         }
         let may_stay_cached = is_for_readers && right == Right::Owned;
         self.notify_of_recall(inode, client, right == Right::Names, right != Right::Names, may_stay_cached);

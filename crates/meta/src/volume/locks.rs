@@ -226,7 +226,7 @@ impl Volume {
     /// An expired session loses all its locks on the inode, and its write lease, unless it [keeps them for now](Self::keeps_locks).
     /// Returns whether it has lost them.
     pub(super) fn take_locks_if_expired(&mut self, inode: InodeId, client: ClientId) -> bool {
-        if !self.tree.is_expired(client) || self.keeps_locks(client, inode) {
+        if !self.has_forfeited(client) || self.keeps_locks(client, inode) {
             return false;
         }
         let is_exclusive = |held: &HeldLock| held.client == client && held.lock.kind == LockKind::Write;

@@ -21,7 +21,7 @@
 //! | Subject | Modules | State |
 //! |---|---|---|
 //! | The life of a call | `calls`, `waiters`, `journal` | `Waiters`, `Journal` |
-//! | Clients | `sessions`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions` |
+//! | Clients | `sessions`, `forfeits`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions`, `Forfeits` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
 //! | Names and attributes | `namespace`, `attributes` | only the tree |
@@ -42,6 +42,7 @@ mod direct_appends;
 mod doubts;
 mod executions;
 mod followers;
+mod forfeits;
 mod gaps;
 mod garbage;
 mod grants;
@@ -218,6 +219,7 @@ pub struct Volume {
     first_own_inode: InodeId,
 
     sessions: Sessions,
+    forfeits: forfeits::Forfeits,
     waiters: Waiters,
     leases: Leases,
     contention: Contention,
@@ -273,6 +275,7 @@ impl Volume {
             ticked: now.moment,
             serial: term << TERM_SHIFT,
             sessions: Sessions::new(now.moment),
+            forfeits: Default::default(),
             waiters: Waiters::default(),
             leases: Leases::default(),
             contention: Contention::default(),
@@ -312,6 +315,7 @@ impl Volume {
         volume.inherit_room();
         volume.inherit_sessions();
         volume.inherit_write_epochs();
+        volume.inherit_expired_sessions();
         volume.inherit_backlogs();
         volume
     }

@@ -211,8 +211,7 @@ impl Volume {
     /// Returns whether the lease is gone. Otherwise it has been recalled.
     fn take_range(&mut self, inode: InodeId, holder: ClientId, indexes: Range<u64>) -> bool {
         if self.tree.is_expired(holder) {
-            self.take_mode(inode, holder, true);
-            return true;
+            return self.take_mode_if_forfeited(inode, holder);
         }
         if self.tree.taint(inode) != Taint::Clean {
             // The holder may have abandoned its leases, in a release that a newer grant of its mode overtook.

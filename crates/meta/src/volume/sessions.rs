@@ -9,13 +9,16 @@
 //!
 //! If all sessions fall silent together, this leader may be the one that is partitioned. Then no session
 //! expires until a few seconds after some client is heard again, so that the first to reconnect cannot take
-//! the others' files. A volume's only session does expire then, as do all after a long silence. So if every session
-//! has expired, calls wait for those few seconds instead, and no session ends before then.
+//! the others' files. A volume's only session does expire then, as do all after a long silence. They then
+//! [forfeit](super::forfeits) nothing until those few seconds have passed, and no session ends before then.
+//!
+//! A client is heard when its renewal arrives. No silence is counted past the arrival of a renewal that is still unread.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
+use catena_types::sabotage::Bug;
 use catena_types::{ClientId, Feature, FormatLevel, InodeId, Moment};
 use catena_wire::CredentialsId;
 use catena_wire::meta::{
@@ -30,8 +33,9 @@ use super::followers::SizeNotice;
 use super::journal::Gate;
 use super::leases::Hold;
 use super::takeovers::ReplacedClients;
-use super::{Attempt, Output, Ticket, Volume};
+use super::{Output, Ticket, Volume};
 use crate::tree::{Change, SessionState, Taint};
+use crate::work::count_step;
 
 /// Allows for a client whose clock runs a twentieth slower than ours.
 pub const LEASE_EXPIRES_AFTER: Duration = Duration::from_millis(SESSION_LEASE.as_millis() as u64 * 21 / 20);
@@ -170,10 +174,8 @@ pub struct Sessions {
     no_expiry_before: Moment,
     /// No client has been heard for [`ISOLATED_AFTER`].
     hears_nobody: bool,
-    /// Every session has expired, and no client has been heard since.
-    have_all_expired: bool,
-    /// Until then, calls wait for those sessions to return.
-    no_calls_before: Moment,
+    /// When the oldest renewal arrived that this leader has yet to read.
+    unread_since: Option<Moment>,
 }
 
 impl Sessions {
@@ -190,8 +192,7 @@ impl Sessions {
             limits_updated: now,
             no_expiry_before: now,
             hears_nobody: false,
-            have_all_expired: false,
-            no_calls_before: now,
+            unread_since: None,
         }
     }
 
@@ -269,36 +270,6 @@ impl Volume {
                 }
             }
         }
-        self.note_whether_all_have_expired();
-    }
-
-    fn note_whether_all_have_expired(&mut self) {
-        self.sessions.have_all_expired =
-            self.tree.sessions.keys().all(|&client| self.tree.is_expired(client));
-    }
-
-    /// Makes a call wait while expired sessions that may have shared the caller's outage have time to return. Those are
-    /// all that have anything to lose if this leader heard nobody, and otherwise the writers of the caller's shared files.
-    pub(super) fn await_expired_sessions(&self, caller: ClientId) -> Attempt {
-        let shares_a_file = || {
-            let mut expired = self.tree.writers.iter().filter(|&&(_, writer)| self.tree.is_expired(writer));
-            expired.any(|&(inode, _)| self.tree.writers.contains(&(inode, caller)))
-        };
-        let now = self.now.moment;
-        let awaits_unsharing =
-            self.unshare_at.keys().any(|&inode| self.tree.writers.contains(&(inode, caller)));
-        let has_stake = || {
-            let holders = self.tree.writers.iter().chain(self.tree.early_appends.keys()).map(|&(_, it)| it);
-            let lockers = self.tree.locks.values().flatten().map(|lock| lock.client);
-            holders.chain(lockers).any(|client| self.tree.is_expired(client))
-        };
-        if awaits_unsharing
-            || now < self.sessions.no_calls_before && has_stake()
-            || self.has_just_returned(caller) && shares_a_file()
-        {
-            return Err(self.wait_for_time());
-        }
-        Ok(())
     }
 
     /// Whether an expired session keeps its locks on `locked` for now. It does while it may have a write on its way to another
@@ -349,6 +320,7 @@ impl Volume {
         }
         if self.tree.is_expired(client) {
             self.set_session_state(client, SessionState::Returning);
+            self.forget_expiry(client);
         }
         let expired = self.tree.sessions[&client] == SessionState::Returning;
         // Only a session that this leader inherited can have read leases that this leader does not know of.
@@ -428,9 +400,7 @@ impl Volume {
         if std::mem::take(&mut self.sessions.hears_nobody) {
             self.postpone_expiry(now);
         }
-        if std::mem::take(&mut self.sessions.have_all_expired) {
-            self.sessions.no_calls_before = now + RECONNECTION_TIME;
-        }
+        self.begin_grace_if_all_had_expired();
         let was_silent = !self.is_heard(client);
         let session = self.session(client);
         if was_silent {
@@ -451,6 +421,7 @@ impl Volume {
     /// Queues a notice. It is sent at the first tick after `gate` is durable, or at once if that tick has
     /// passed.
     pub(super) fn notify(&mut self, client: ClientId, gate: Gate, notice: Notice) {
+        count_step();
         self.session(client).notices.push_back((gate, notice));
         self.flush_poll(client);
     }
@@ -461,6 +432,16 @@ impl Volume {
         self.sessions.no_expiry_before = now + RECONNECTION_TIME;
     }
 
+    /// Tells the volume when the oldest poll or join arrived that it has yet to be given, if there is one.
+    pub fn set_unread_since(&mut self, arrived: Option<Moment>) {
+        self.sessions.unread_since = arrived.filter(|_| !Bug::BacklogTakenForSilence.is_on());
+    }
+
+    /// The moment up to which this leader has read every renewal.
+    pub(super) fn heard_until(&self) -> Moment {
+        self.sessions.unread_since.map_or(self.now.moment, |arrived| arrived.min(self.now.moment))
+    }
+
     pub(super) fn has_just_returned(&self, client: ClientId) -> bool {
         self.sessions.get(&client).is_some_and(|it| self.now.moment < it.awaits_others_until)
     }
@@ -468,7 +449,7 @@ impl Volume {
     /// Whether the session is neither expired nor silent.
     pub(super) fn is_heard(&self, client: ClientId) -> bool {
         let is_recent =
-            |it: &Session| self.now.moment - it.last_heard + it.inherited_silence < MIN_STORED_SILENCE;
+            |it: &Session| self.heard_until() - it.last_heard + it.inherited_silence < MIN_STORED_SILENCE;
         !self.tree.is_expired(client) && self.sessions.get(&client).is_some_and(is_recent)
     }
 
@@ -479,7 +460,7 @@ impl Volume {
     }
 
     pub(super) fn tick_sessions(&mut self) {
-        let now = self.now.moment;
+        let (now, heard_until) = (self.now.moment, self.heard_until());
         let last_heard = self.sessions.table.values().map(|session| session.last_heard).max();
         let silence_of_all = last_heard.map_or(Duration::ZERO, |last_heard| now - last_heard);
         self.sessions.hears_nobody = silence_of_all >= ISOLATED_AFTER;
@@ -487,7 +468,7 @@ impl Volume {
         if is_isolated {
             self.postpone_expiry(now);
         }
-        if now >= self.sessions.no_expiry_before {
+        if heard_until >= self.sessions.no_expiry_before {
             self.successors_with_overdue_claims().into_iter().for_each(|client| self.expire(client));
         }
         self.sessions.tells_of_lost_files = self.may_have_lost_files();
@@ -502,7 +483,7 @@ impl Volume {
                 now - *since < GUEST_TIMEOUT || self.leases.get(inode, client).is_some_and(is_owed)
             });
             polls.extend(session.take_poll(self.durable_at_tick, terms, now));
-            let silence = now - session.last_heard + session.inherited_silence;
+            let silence = heard_until - session.last_heard + session.inherited_silence;
             if silence >= MIN_STORED_SILENCE {
                 silent.push((client, silence));
             }
@@ -510,13 +491,13 @@ impl Volume {
         polls
             .into_iter()
             .for_each(|(ticket, gate, reply)| self.journal.send(gate, Output::Reply(ticket, Ok(reply))));
-        let is_anyone_awaited = self.sessions.have_all_expired || now < self.sessions.no_calls_before;
+        let is_anyone_awaited = self.are_expired_sessions_excused();
         for (client, silence) in silent {
             if silence >= SESSION_ENDS_AFTER && !is_anyone_awaited {
                 self.end_session(client);
             } else if self.tree.is_expired(client) || is_isolated {
                 continue;
-            } else if silence >= LEASE_EXPIRES_AFTER && now >= self.sessions.no_expiry_before {
+            } else if silence >= LEASE_EXPIRES_AFTER && heard_until >= self.sessions.no_expiry_before {
                 self.expire(client);
             } else {
                 self.store_silence(client, silence);
@@ -538,6 +519,7 @@ impl Volume {
     }
 
     pub(super) fn end_session(&mut self, client: ClientId) {
+        self.forget_expiry(client);
         self.backlogs.acknowledge_session(client);
         for inode in self.session(client).held.clone() {
             self.evict(inode, client);
@@ -658,6 +640,7 @@ impl Volume {
         }
         let orphans = self.holds_to_store(client, &held);
         self.set_session_state(client, SessionState::Expired { orphans });
+        self.record_expiry(client);
         for inode in held {
             if self.has_range_lease(inode, client) {
                 self.cover_write(inode, client, None);
@@ -670,7 +653,6 @@ impl Volume {
         }
         self.backlogs.acknowledge_session(client);
         self.stop_awaiting(client);
-        self.note_whether_all_have_expired();
     }
 
     /// The files that a later leader must keep for an expired session. See [`SessionState::Expired`].

@@ -49,8 +49,9 @@ impl Volume {
     /// any time, because a client has no lease until its first join is complete.
     pub(super) fn successors_with_overdue_claims(&self) -> Vec<ClientId> {
         let owed_since = |client| self.sessions.get(client)?.owes_claims_since;
-        let is_overdue =
-            |client| owed_since(client).is_some_and(|since| self.now.moment - since >= LEASE_EXPIRES_AFTER);
+        let is_overdue = |client| {
+            owed_since(client).is_some_and(|since| self.heard_until() - since >= LEASE_EXPIRES_AFTER)
+        };
         self.sessions.unreclaimed.iter().filter(|client| is_overdue(client)).copied().collect()
     }
 

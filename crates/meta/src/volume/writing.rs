@@ -213,6 +213,7 @@ impl Volume {
         }
         self.drop_range_leases(inode, client);
         self.change(Change::Writer { inode, client, present: false });
+        self.forfeits.remove_writer(inode, client);
         if self.tree.writers_of(inode).next().is_none() {
             self.quota_ledger.set_grant(inode, 0);
             self.room.settle_owner(inode, 0);
@@ -504,7 +505,7 @@ impl Volume {
             let holder = self.tree.reservations_in(inode, bytes.clone()).next().map(|(_, holder)| holder);
             match holder {
                 None => return Ok(()),
-                Some(holder) if self.tree.is_expired(holder) => self.take_mode(inode, holder, true),
+                Some(holder) if self.take_mode_if_forfeited(inode, holder) => {}
                 Some(_) => return Err(AttemptError::Wait(inode)),
             }
         }

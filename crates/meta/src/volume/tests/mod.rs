@@ -3,6 +3,7 @@
 mod access;
 mod appends;
 mod capacity;
+mod crowds;
 mod direct_appends;
 mod doubts;
 mod executions;
@@ -424,4 +425,16 @@ impl Rig {
         let page = self.volume.garbage(Default::default(), usize::MAX);
         page.chunks.iter().map(|(_, _, chunk)| chunk.index).collect()
     }
+}
+
+fn first_join(client: ClientId) -> Request {
+    Request::Join(Join {
+        client,
+        floor: None,
+        claims: Vec::new(),
+        appends: Vec::new(),
+        is_last_page: true,
+        predecessors: Vec::new(),
+        newest_level: FormatLevel::NEWEST,
+    })
 }

@@ -12,6 +12,7 @@ mod closes;
 mod direct_appends;
 mod directory;
 mod doubts;
+mod outages;
 
 use std::collections::BTreeSet;
 
@@ -64,6 +65,8 @@ enum Extra {
     Slices,
     /// The clients mostly append, write and read, and often restart in a write. At the newest format level.
     Appenders,
+    /// The leader is cut off from every client, or is slow to read one client's renewals.
+    Outages,
 }
 
 struct World {
@@ -126,6 +129,8 @@ impl World {
         let client = self.random.random_range(0..self.clients.len());
         match self.random.random_range(0..100) {
             _ if self.fault(700) => self.fail_over(),
+            _ if self.extra == Extra::Outages && self.fault(1000) => self.isolate_leader(),
+            _ if self.extra == Extra::Outages && self.fault(1000) => self.leave_renewal_unread(client),
             _ if self.extra == Extra::Restarts && self.fault(150) => self.restart(client),
             _ if self.extra == Extra::Appenders && self.clients[client].is_writing() && self.fault(30) => {
                 self.restart(client)
@@ -154,6 +159,19 @@ impl World {
             72..97 => self.tick(),
             _ => self.collect(),
         }
+        self.send_outputs();
+        for client in &mut self.clients {
+            self.events.append(&mut client.outbox);
+            client.step += 1;
+        }
+        self.check();
+        self.check_dropped_writes();
+        if self.extra == Extra::Doubts {
+            self.check_doubts();
+        }
+    }
+
+    fn send_outputs(&mut self) {
         for output in self.volume.take_outputs() {
             match output {
                 Output::Job(job) => self.events.push(Event::Job(self.term, job)),
@@ -163,15 +181,6 @@ impl World {
                         .extend(caller.map(|(client, request)| Event::Response(client, request, response)));
                 }
             }
-        }
-        for client in &mut self.clients {
-            self.events.append(&mut client.outbox);
-            client.step += 1;
-        }
-        self.check();
-        self.check_dropped_writes();
-        if self.extra == Extra::Doubts {
-            self.check_doubts();
         }
     }
 
@@ -441,6 +450,11 @@ fn no_late_write_lands_when_only_the_end_of_a_log_is_fenced() {
     run_seeds(200, Extra::Appenders);
 }
 
+#[test]
+fn no_client_loses_anything_because_the_leader_was_behind_or_cut_off() {
+    run_seeds(100, Extra::Outages);
+}
+
 fn run_seeds(default_count: u64, extra: Extra) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds: Vec<_> =
@@ -459,6 +473,7 @@ fn some_seed_catches_each_planted_bug() {
     let extra_for = |bug| match bug {
         Bug::ReadIgnoresRangeLeases => Extra::Slices,
         Bug::OverwriterTakenForAppender => Extra::Appenders,
+        Bug::LeaseTakenDuringIsolation | Bug::BacklogTakenForSilence => Extra::Outages,
         _ => Extra::Nothing,
     };
     let usual = Bug::FOR_META_SIMULATION.iter().map(|&bug| (bug, extra_for(bug)));
