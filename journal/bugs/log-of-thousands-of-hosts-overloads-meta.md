@@ -1,20 +1,20 @@
-# A log that 3,000 hosts append to overloads meta, which then expires live hosts
+# One failed write to a log of 3,000 hosts stopped the whole volume
 
-**Status:** open. **Kind:** hang or crash. **Area:** hangs and stalls.
+**Status:** fixed. **Kind:** hang or crash. **Area:** hangs and stalls.
 
-**How it showed.** 3,000 mounts trained on 240 servers with saturated links, and each appended to one log every ten seconds. Training did not finish in either of two runs.
-With meta on its own machine, the volume's thread was 100% busy, 2,858 calls were waiting, the mean append had taken 10 s, and 936 live hosts' sessions expired at once. Reads of other files stopped too.
-With meta beside etcd and the manager, the leaders also handed over six times in a minute. Appends of expired hosts, and one read of the log, then gave `EIO`. No byte was wrong.
-The job passed with 500 mounts that appended every second, and with 3,000 that only had the log open.
+**How it showed.** 3,000 mounts trained on 240 servers with saturated links, and appended to one log. From the second in which one of meta's writes to the log stalled, almost no call on the volume was answered, for 44 and 76 s.
+Meta [expired up to 1,421 live hosts](meta-blamed-hosts-for-its-own-backlog.md), whose appends gave `EIO`. No byte was wrong. A crowd's `mkdir` of one name held up all calls for 1 to 6 s in the same way.
 
-**Found by.** [The main job on separate machines](../where-the-time-goes.md#what-broke).
+**Found by.** [The main job on separate machines](../where-the-time-goes.md#what-broke). An outside test on 91 machines traced it.
 
-**Cause.** Inferred from the code and from a profile of 12 s, taken as the load eased. Its samples were in `Volume::attempt`, `await_expired_sessions`, `tick` and library code whose callers are unknown.
-Every 25 ms, `tick` attempts each waiting call again, and an attempt can go through all the writers of all files. So the work can grow as the square of a log's writers, once a slow chain makes their calls wait.
-The scans are `shares_a_file` and `has_stake` in `sessions.rs`, which look up every writer's session, and those of the backlog in `Volume::order`.
-The hosts' polls then go unanswered.
-A leader whose machine is saturated also looks [cut off](../cut-off-leaders.md), and each handover takes the load to the next one.
+**Cause.** The log's repair recalls every appender's lease. Each attempt at each waiting append walked all the holders, and each release, like each tick, had every waiting call attempted again. So the work grew with the cube of the number of hosts.
+[A scan of all write leases](stall-made-every-call-scan-all-write-leases.md) then kept meta stalled.
 
-**Fix.** None has been built. Wake only the calls whose time has come, index the writers by client, and expire nobody for a silence during which the leader itself was behind. Until then, give each few hundred hosts a log of their own.
+**Fix.** Meta indexes the holders that it has yet to recall, so each is recalled once, and an attempt stops at the first that is left.
+Calls that wait on a file for the same reason stand in a queue, in the order of their arrival, and only its first four are attempted again (`meta/src/volume/queues.rs`). That covers recalls, jobs, appends, locks, sizes and followers.
+The rest of a queue is swept twice a second. Calls that wait for room, for a snapshot or for silent hosts are still attempted at every tick.
 
-**Test.** None, because it has been seen only on hundreds of machines, and has not been reproduced on one.
+**Cost.** A call that is behind four others, and ends by a time limit of its own, can end up to 0.5 s late.
+
+**Test.** `a_log_is_repaired_under_a_crowd_of_appenders` and `a_crowd_makes_one_directory` in `crates/meta/src/volume/tests/crowds.rs`. The tests there count meta's steps for each of 300, 3,000 and 12,500 clients: 47, 46 and 46 for the repair.
+The fix has not run on separate machines.

@@ -37,6 +37,7 @@ use catena_wire::meta::{
 
 use super::direct_appends::{DirectRecords, Key};
 use super::journal::Gate;
+use super::queues::Reason;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Change, FIRST_CLIENT, LAST_CLIENT, Loss, Outcome, Taint, WriteEpoch};
@@ -238,18 +239,20 @@ impl Volume {
         }
         // The loss of its host would drop a large record of its own, and all its later records with it.
         let has_large_record = || {
-            let records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
+            let backlog = self.backlogs.get(&inode).filter(|backlog| backlog.direct.has_records_of(client));
+            let records = backlog.into_iter().flat_map(|backlog| &backlog.records);
             let is_earlier = |record: &&Record| (record.client, record.sequence) != (client, sequence);
             records.take_while(is_earlier).any(|it| it.client == client && it.direct_length.is_some())
         };
-        let may_return = matches!(waiter.operation, Operation::OrderAppend { .. })
+        let is_order = matches!(waiter.operation, Operation::OrderAppend { .. });
+        let may_return = is_order
             && !self.tree.is_end_overwritable(inode)
             && (!self.may_have_other_writer(inode, client) || (self.is_late(inode) && !has_large_record()));
         let records = self.backlogs.get_mut(&inode).filter(|_| may_return).map(|it| it.records.iter_mut());
         let record = records.and_then(|mut it| it.rfind(|it| (it.client, it.sequence) == (client, sequence)));
         let Some(record) = record.filter(|record| !record.is_acknowledged) else {
             self.limit_early_appends(inode, client);
-            return Err(AttemptError::Wait(inode));
+            return Err(AttemptError::Queue(inode, Reason::OwnRecord { is_order }));
         };
         (record.is_acknowledged, record.caller_waits) = (true, false);
         let serial = record.serial;
@@ -351,7 +354,7 @@ impl Volume {
         }
         let first = self.backlogs.get(&inode).and_then(|backlog| backlog.records.front());
         if first.is_some_and(|first| first.serial <= serial) {
-            return Err(AttemptError::Wait(inode));
+            return Err(AttemptError::Queue(inode, Reason::EarlierRecords));
         }
         let rest_of_chunk = self.tree.inodes[&inode].record.size..self.tree.overwritable[&inode];
         self.await_reservations(inode, rest_of_chunk).map_err(|_| self.waiters.block(inode))
@@ -376,7 +379,7 @@ impl Volume {
         let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
         let first = records.find(|record| record.is_acknowledged);
         if first.is_some_and(|first| first.serial <= serial) {
-            Err(AttemptError::Wait(inode))
+            Err(AttemptError::Queue(inode, Reason::EarlierRecords))
         } else {
             Ok(())
         }
@@ -385,7 +388,7 @@ impl Volume {
     /// Succeeds once no record is left to write, and keeps new ones out until then.
     pub(super) fn drain_backlog(&mut self, inode: InodeId) -> Attempt {
         if self.complete_backlog(inode).is_err() || self.backlogs.is_pending(inode) {
-            Err(self.waiters.block(inode))
+            Err(self.waiters.block_for(inode, Reason::Backlog))
         } else {
             Ok(())
         }
@@ -429,7 +432,7 @@ impl Volume {
                 self.start_write(inode, records, Default::default());
             }
             Err(AttemptError::Fail(error)) => self.lose_backlog(inode, error),
-            Err(AttemptError::Wait(_)) => {}
+            Err(AttemptError::Wait(_) | AttemptError::Queue(..)) => {}
         }
     }
 
@@ -524,7 +527,7 @@ impl Volume {
         if self.backlogs.get(&inode).is_none_or(|backlog| !backlog.is_incomplete) {
             return Ok(());
         } else if self.sessions.is_any_unreclaimed() {
-            return Err(AttemptError::Wait(inode));
+            return Err(AttemptError::Queue(inode, Reason::Claims));
         }
         let early = Vec::from_iter(self.early_appenders(inode));
         for client in Vec::from_iter(self.tree.writers_of(inode).chain(early.iter().copied())) {
@@ -638,12 +641,10 @@ impl Volume {
         self.complete_backlog(inode)?;
         self.await_long_writes(inode, waiter.client)?;
         let max_all_bytes = if cost_bytes == 0 { MAX_ALL_BACKLOGS_BYTES } else { BUSY_BYTES };
-        if self.waiters.is_blocked(inode)
-            || self.is_behind_barrier(inode)
-            || cost_bytes >= MAX_BACKLOG_BYTES
-            || self.backlogs.cost_bytes >= max_all_bytes
-        {
-            return Err(AttemptError::Wait(inode));
+        if self.waiters.is_blocked(inode) || self.is_behind_barrier(inode) {
+            return Err(AttemptError::Queue(inode, Reason::Turn));
+        } else if cost_bytes >= MAX_BACKLOG_BYTES || self.backlogs.cost_bytes >= max_all_bytes {
+            return Err(AttemptError::Queue(inode, Reason::BacklogSpace));
         }
         self.begin_sequencing(inode)
     }
@@ -651,7 +652,8 @@ impl Volume {
     /// Brings the file into a write epoch in which the leader alone writes past the end.
     pub(super) fn begin_sequencing(&mut self, inode: InodeId) -> Attempt {
         self.recall_ranges_past_end(inode)?;
-        self.await_reservations(inode, 0..u64::MAX).map_err(|_| self.waiters.block(inode))?;
+        self.await_reservations(inode, 0..u64::MAX)
+            .map_err(|_| self.waiters.block_for(inode, Reason::Reservations))?;
         self.share(inode)?;
         let write_epoch = self.tree.write_epochs[&inode];
         if !write_epoch.sequenced {
@@ -700,6 +702,7 @@ impl Volume {
         backlog.cost_bytes -= record.cost_bytes();
         self.backlogs.cost_bytes -= record.cost_bytes();
         self.room.finish_append(inode, record.length());
+        self.waiters.rouse(record.client, |queued_on, _| queued_on == inode);
         if let Some(session) = self.sessions.get_mut(&record.client) {
             session.backlogged.remove(&record.sequence);
         }

@@ -10,6 +10,7 @@ use catena_wire::meta::{
 use super::access::is_guest;
 use super::grants::CallContext;
 use super::journal::Gate;
+use super::queues::Reason;
 use super::waiters::{Waiter, is_for_stores};
 use super::{Attempt, AttemptError, Output, Ticket, Volume};
 use crate::tree::{Change, Outcome};
@@ -36,6 +37,11 @@ impl Volume {
         releases.into_iter().for_each(|release| self.release(client, release));
         if withdraw {
             self.withdraw(client, sequence, &operation);
+        }
+        let has_given_up = |(&oldest, _): (&u64, _)| oldest < oldest_in_flight;
+        if withdraw || self.session(client).tickets.first_key_value().is_some_and(has_given_up) {
+            self.waiters
+                .rouse(client, |_, queued| queued < oldest_in_flight || withdraw && queued == sequence);
         }
         let busy = self.journal.open_bytes() > MAX_OPEN_GROUP_BYTES;
         let session = self.session(client);
@@ -83,6 +89,7 @@ impl Volume {
                             is_scheduled: false,
                             has_dropped_pages: false,
                             blocked: None,
+                            place: None,
                         },
                         Some(calls),
                     );
@@ -120,7 +127,7 @@ impl Volume {
     }
 
     /// `calls` is given for a call that has no place among the waiting calls yet: how many its session has in progress.
-    pub(super) fn attempt(&mut self, mut waiter: Waiter, calls: Option<usize>) {
+    pub(super) fn attempt(&mut self, waiter: Waiter, calls: Option<usize>) {
         count_step();
         self.contention.begin_attempt();
         self.waiters.last_blocked = None;
@@ -128,28 +135,31 @@ impl Volume {
         match outcome.map_err(|error| self.wait_if_space_is_coming(error, waiter.since)) {
             Ok(reply) => self.answer(&waiter, Ok(reply)),
             Err(AttemptError::Fail(error)) => self.answer(&waiter, Err(error)),
-            Err(AttemptError::Wait(inode)) if !self.may_wait(&waiter, inode, calls) => {
-                self.answer(&waiter, Err(Error::Busy))
-            }
-            Err(AttemptError::Wait(inode)) => {
-                self.contention.withhold_needs(waiter.since, self.now.moment);
-                // A barrier stops the call before it blocks the file again, and would let readers overtake it.
-                if waiter.blocked == Some(inode) && self.is_behind_barrier(inode) {
-                    self.waiters.block(inode);
-                }
-                waiter.blocked = self.waiters.last_blocked;
-                self.waiters.park(inode, waiter);
-                // An expired writer keeps its records only until somebody waits for them.
-                if self.backlogs.is_pending(inode) {
-                    self.backlogs.schedule(inode);
-                }
-            }
+            Err(AttemptError::Wait(inode)) => self.park(waiter, inode, None, calls),
+            Err(AttemptError::Queue(inode, reason)) => self.park(waiter, inode, Some(reason), calls),
+        }
+    }
+
+    fn park(&mut self, mut waiter: Waiter, inode: InodeId, reason: Option<Reason>, calls: Option<usize>) {
+        if !self.may_wait(&waiter, inode, calls) {
+            return self.answer(&waiter, Err(Error::Busy));
+        }
+        self.contention.withhold_needs(waiter.since, self.now.moment);
+        // A barrier stops the call before it blocks the file again, and would let readers overtake it.
+        if waiter.blocked == Some(inode) && self.is_behind_barrier(inode) {
+            self.waiters.block(inode);
+        }
+        waiter.blocked = self.waiters.last_blocked;
+        self.waiters.park(inode, reason, waiter, self.now.moment);
+        // An expired writer keeps its records only until somebody waits for them.
+        if self.backlogs.is_pending(inode) {
+            self.backlogs.schedule(inode);
         }
     }
 
     /// A call that may not wait is sent again. But only a waiting call hears an owner's report, or keeps its turn.
     fn may_wait(&self, waiter: &Waiter, inode: InodeId, calls: Option<usize>) -> bool {
-        let is_first = || self.waiters.on(inode).into_iter().flatten().all(|it| it.client != waiter.client);
+        let is_first = || !self.waiters.has_call_on(inode, waiter.client);
         let awaits_size = || {
             let is_status = matches!(
                 waiter.operation,

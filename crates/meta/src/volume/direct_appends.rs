@@ -26,6 +26,7 @@ use catena_wire::meta::{
     Error, MAX_DIRECT_APPEND_BYTES, Ordered, Placement, PlacementOutcome, Reply, Serial,
 };
 
+use super::queues::Reason;
 use super::waiters::Waiter;
 use super::writing::indexes;
 use super::{Attempt, AttemptError, Volume};
@@ -73,6 +74,10 @@ struct Placed {
 }
 
 impl DirectRecords {
+    pub fn has_records_of(&self, client: ClientId) -> bool {
+        self.records.range((client, 0)..=(client, u64::MAX)).next().is_some()
+    }
+
     pub(super) fn bytes(&self) -> u64 {
         self.bytes
     }
@@ -128,7 +133,7 @@ impl Volume {
             {
                 return Err(Error::Invalid.into());
             }
-            None if is_full => return Err(AttemptError::Wait(inode)),
+            None if is_full => return Err(AttemptError::Queue(inode, Reason::DirectSpace)),
             None => self.enqueue_direct(waiter, inode, length, oldest)?,
         };
         let may_return = self.record_may_return_early(inode, key);
@@ -159,7 +164,7 @@ impl Volume {
                         filled == PlacementOutcome::Written { has_unhealthy_chain: true };
                     self.backlogs.schedule(inode);
                 }
-                return Err(AttemptError::Wait(inode));
+                return Err(AttemptError::Queue(inode, Reason::Publication));
             }
             (Some(_), _) => {}
             // If the file cannot be repaired, the whole backlog is lost, and this call is answered from that.
@@ -216,8 +221,7 @@ impl Volume {
     /// file.
     fn is_writer_lost(&self, inode: InodeId, client: ClientId) -> bool {
         let is_wanted = || {
-            let mut waiters = self.waiters.on(inode).into_iter().flatten();
-            waiters.any(|waiter| waiter.client != client)
+            self.waiters.clients_on(inode).any(|waiter| waiter != client)
                 || self.backlogs.has_records_of_others(inode, client)
         };
         let is_forgotten = || self.tree.orphans.contains(&inode) && self.leases.get(inode, client).is_none();

@@ -29,6 +29,7 @@ use catena_wire::meta::{Notice, Serial};
 
 use super::journal::Gate;
 use super::leases::Right;
+use super::queues::Reason;
 use super::sessions::LEASE_EXPIRES_AFTER;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, Volume};
@@ -203,7 +204,11 @@ impl Volume {
                 self.notify(writer, Gate::default(), Notice::QuerySize { inode, serial });
             }
         }
-        if self.followers[&inode].queries.is_empty() { Ok(()) } else { Err(AttemptError::Wait(inode)) }
+        if self.followers[&inode].queries.is_empty() {
+            Ok(())
+        } else {
+            Err(AttemptError::Queue(inode, Reason::UninformedWriters))
+        }
     }
 
     pub(super) fn record_informed(&mut self, inode: InodeId, writer: ClientId, query: Serial) {
@@ -225,7 +230,7 @@ impl Volume {
         let must_be_told =
             |(&other, it): (&ClientId, &Follower)| other != client && end.is_none_or(|end| it.size < end);
         if self.may_have_unknown_followers(inode) {
-            return Err(AttemptError::Wait(inode));
+            return Err(AttemptError::Queue(inode, Reason::Claims));
         } else if !self.followers.get(&inode).is_some_and(|it| it.clients.iter().any(must_be_told)) {
             return Ok(());
         }
@@ -243,7 +248,7 @@ impl Volume {
         if followers.awaited.is_empty() {
             self.tell_announced_size(inode, client);
         }
-        Err(AttemptError::Wait(inode))
+        Err(AttemptError::Queue(inode, Reason::Followers { is_announcer: true }))
     }
 
     /// Starts a round for the announcements that wait, and for `client`. None may be in progress.
@@ -362,7 +367,7 @@ impl Volume {
                 self.tell_announced_size(inode, client);
             }
         }
-        Err(AttemptError::Wait(inode))
+        Err(AttemptError::Queue(inode, Reason::Followers { is_announcer: false }))
     }
 
     fn await_size(&mut self, inode: InodeId, follower: ClientId, notice: SizeNotice) {
@@ -403,7 +408,7 @@ impl Volume {
         let mut left = followers.clients.keys();
         match (left.next(), left.next()) {
             // The round is over. The calls that waited for it must see that, even if the same request follows the file again.
-            (None, _) if self.waiters.on(inode).is_some() => {
+            (None, _) if self.waiters.clients_on(inode).next().is_some() => {
                 *followers = Followers { round: followers.round, ..Followers::default() };
                 self.waiters.wake(inode);
             }

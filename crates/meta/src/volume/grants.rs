@@ -17,6 +17,7 @@ use catena_wire::meta::{
 
 use super::journal::Gate;
 use super::leases::{DIRECTORY_LEASE_WAIT, Report, Right};
+use super::queues::Reason;
 use super::sessions::RECONNECTION_TIME;
 use super::writing::indexes;
 use super::{Attempt, AttemptError, Volume};
@@ -252,7 +253,7 @@ impl Volume {
             self.edit_hold(inode, owner, |hold| hold.query = Some(serial));
             self.notify(owner, Gate::default(), Notice::QuerySize { inode, serial });
         }
-        Err(AttemptError::Wait(inode))
+        Err(AttemptError::Queue(inode, Reason::OwnersSize))
     }
 
     /// Returns `Cached` if it can be granted without a recall or a wait, and is unlikely to be recalled soon.
@@ -290,14 +291,15 @@ impl Volume {
             if want == Want::WriteBack {
                 self.recall(inode, Right::MODES, Some(client))?;
             }
-            return Err(AttemptError::Wait(inode));
+            return Err(AttemptError::Queue(inode, Reason::OwnRecall));
         }
         let mode = if enough && self.tree.taint(inode) < Taint::Suspect {
             hold.mode
         } else if (self.waiters.is_blocked(inode) && want != Want::WriteBack)
             || self.waiters.truncate_under_pages(inode).is_some()
-            || self.barrier_withholds(inode, want)
         {
+            return Err(AttemptError::Queue(inode, Reason::Turn));
+        } else if self.barrier_withholds(inode, want) {
             return Err(AttemptError::Wait(inode));
         } else if want == Want::Read {
             self.reading_mode(client, inode)?
@@ -340,7 +342,7 @@ impl Volume {
         self.recall(inode, &[Right::SharedWrite, Right::Owned, Right::Stores], None).and(drained)?;
         self.repair(inode, Taint::Suspect)?;
         if self.jobs.is_busy(inode) {
-            return Err(self.waiters.block(inode));
+            return Err(self.waiters.block_for(inode, Reason::Job));
         }
         self.stop_sequencing(inode);
         Ok(LeaseMode::Cached)
@@ -384,11 +386,8 @@ impl Volume {
 
     /// Counts a conflict once, though the call that meets it is attempted many times.
     fn record_conflict(&mut self, inode: InodeId, client: ClientId, rights: &[Right]) {
-        let mut rivals = rights.iter().flat_map(|&right| self.leases.holders_of(inode, right));
-        let fresh = |rival| self.leases.get(inode, rival).is_some_and(|hold| !hold.mode_recalled);
-        let conflict = rivals.any(|rival| rival != client && fresh(rival));
-        drop(rivals);
-        if conflict {
+        let rivals = |&right| self.leases.unrecalled_holders_of(inode, right);
+        if rights.iter().flat_map(rivals).any(|rival| rival != client) {
             self.contention.record_conflict(inode, self.now.moment);
         }
     }

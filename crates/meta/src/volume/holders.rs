@@ -36,21 +36,27 @@ enum Holders {
 #[derive(Debug, Default)]
 struct HolderSet {
     holds: BTreeMap<ClientId, Hold>,
-    /// Finds the few holders of one right.
-    rights: BTreeSet<(Right, ClientId)>,
+    /// Finds the few holders of one right, and the few of them that have yet to be recalled.
+    rights: BTreeSet<(Right, IsRecalled, ClientId)>,
 }
+
+type IsRecalled = bool;
 
 impl HolderSet {
     fn of(client: ClientId, hold: Hold) -> Self {
         let mut set = Self { holds: [(client, hold)].into(), ..Self::default() };
-        set.index(client, Rights::default(), hold.rights());
+        set.index(client, &Hold::default(), &hold);
         set
     }
 
-    fn index(&mut self, client: ClientId, before: Rights, after: Rights) {
-        for (lost, gained) in before.into_iter().zip(after).filter(|(lost, gained)| lost != gained) {
-            lost.map(|right| self.rights.remove(&(right, client)));
-            self.rights.extend(gained.map(|right| (right, client)));
+    fn index(&mut self, client: ClientId, before: &Hold, after: &Hold) {
+        let keys =
+            |hold: &Hold| hold.rights().map(|right| right.map(|it| (it, hold.is_recalled(it), client)));
+        for (lost, gained) in
+            keys(before).into_iter().zip(keys(after)).filter(|(lost, gained)| lost != gained)
+        {
+            lost.map(|key| self.rights.remove(&key));
+            self.rights.extend(gained);
         }
     }
 }
@@ -76,11 +82,24 @@ impl Leases {
     }
 
     pub fn holders_of(&self, inode: InodeId, right: Right) -> impl Iterator<Item = ClientId> {
+        self.find(inode, right, true)
+    }
+
+    pub fn unrecalled_holders_of(&self, inode: InodeId, right: Right) -> impl Iterator<Item = ClientId> {
+        self.find(inode, right, false)
+    }
+
+    fn find(&self, inode: InodeId, right: Right, with_recalled: bool) -> impl Iterator<Item = ClientId> {
         let (one, set) = self.split(inode);
-        let one = one.filter(|(_, hold)| hold.rights().contains(&Some(right))).map(|(client, _)| client);
-        let many =
-            set.into_iter().flat_map(move |it| it.rights.range((right, FIRST_CLIENT)..=(right, LAST_CLIENT)));
-        one.into_iter().chain(many.map(|(_, client)| *client)).inspect(|_| count_step())
+        let one = one.filter(|(_, it)| {
+            it.rights().contains(&Some(right)) && (with_recalled || !it.is_recalled(right))
+        });
+        let keys = (right, false, FIRST_CLIENT)..=(right, with_recalled, LAST_CLIENT);
+        let many = set.into_iter().flat_map(move |it| it.rights.range(keys.clone()));
+        one.map(|(client, _)| client)
+            .into_iter()
+            .chain(many.map(|&(.., client)| client))
+            .inspect(|_| count_step())
     }
 
     pub fn owner(&self, inode: InodeId) -> Option<ClientId> {
@@ -94,7 +113,7 @@ impl Leases {
         client: ClientId,
         edit: impl FnOnce(&mut Hold),
     ) -> (Option<Rights>, Rights) {
-        let before = self.get(inode, client).map(Hold::rights);
+        let before = self.get(inode, client).copied();
         self.count += usize::from(before.is_none());
         let holders = self.inodes.entry(inode).or_insert_with(|| Holders::One(client, Hold::default()));
         if let Holders::One(other, hold) = *holders
@@ -107,11 +126,11 @@ impl Leases {
             Holders::Many(set) => set.holds.entry(client).or_default(),
         };
         edit(hold);
-        let after = hold.rights();
+        let after = *hold;
         if let Holders::Many(set) = holders {
-            set.index(client, before.unwrap_or_default(), after);
+            set.index(client, &before.unwrap_or_default(), &after);
         }
-        (before, after)
+        (before.as_ref().map(Hold::rights), after.rights())
     }
 
     /// For a hold that exists, and has no rights left.

@@ -11,6 +11,7 @@ use catena_types::sabotage::Bug;
 use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Epoch, Feature, InodeId, Layout, Place};
 use catena_wire::meta::Error;
 
+use super::queues::Reason;
 use super::writing::indexes;
 use super::{Attempt, AttemptError, Output, Time, Volume};
 use crate::tree::{Change, Taint};
@@ -188,13 +189,13 @@ impl Volume {
         if let Err(error) = self.jobs.last_failure(inode) {
             return error.into();
         }
-        if !self.jobs.running.contains_key(&inode) {
-            let layout = &self.tree.inodes[&inode].layout;
-            let holes = Vec::from_iter(
-                indexes.filter(|&index| layout.place(index).is_none() && !self.tree.is_leased(inode, index)),
-            );
-            self.jobs.gathered.entry(inode).or_default().extend(holes);
+        if self.jobs.running.contains_key(&inode) {
+            return AttemptError::Queue(inode, Reason::Holes);
         }
+        let layout = &self.tree.inodes[&inode].layout;
+        let holes =
+            indexes.filter(|&index| layout.place(index).is_none() && !self.tree.is_leased(inode, index));
+        self.jobs.gathered.entry(inode).or_default().extend(holes);
         AttemptError::Wait(inode)
     }
 
@@ -230,7 +231,7 @@ impl Volume {
         self.jobs.last_failure(inode)?;
         self.stop_writers(inode, &self.expired_mappers(inode))?;
         self.start_repair(inode);
-        if self.jobs.is_busy(inode) { Err(self.waiters.block(inode)) } else { Ok(()) }
+        if self.jobs.is_busy(inode) { Err(self.waiters.block_for(inode, Reason::Job)) } else { Ok(()) }
     }
 
     /// Whether the file's repair has just ended as [`JobError::Untrimmable`], so that it may get an owner as it is.

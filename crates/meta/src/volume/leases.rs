@@ -8,6 +8,7 @@ use catena_wire::meta::{DIRECTORY_LEASE, LeaseMode, Notice, Recall, Release, Ser
 use super::access::is_guest;
 use super::holders::Rights;
 use super::journal::Gate;
+use super::queues::Reason;
 use super::{Attempt, AttemptError, Volume};
 
 /// Allows for a client whose clock runs slower than ours.
@@ -99,6 +100,10 @@ impl Hold {
         self.owes_stores = false;
     }
 
+    pub fn is_recalled(&self, right: Right) -> bool {
+        if right == Right::Names { self.names.recalled } else { self.mode_recalled }
+    }
+
     pub fn rights(&self) -> Rights {
         [
             self.names.held.then_some(Right::Names),
@@ -138,14 +143,18 @@ impl Volume {
     }
 
     /// Wakes the inode's waiters only if at most one holder of the right is left, or `client` is waiting
-    /// itself. Thousands of calls may wait for thousands of holders, so waking at every release would take
-    /// quadratic time. One holder may remain because that holder may be a waiter.
+    /// itself. One holder may remain because that holder may be a waiter.
     fn wake_after_loss(&mut self, inode: InodeId, right: Right, client: ClientId) {
-        if let Some(waiters) = self.waiters.on(inode)
-            && (self.leases.holders_of(inode, right).nth(1).is_none()
-                || waiters.iter().any(|waiter| waiter.client == client))
-        {
+        if self.waiters.clients_on(inode).next().is_none() {
+            return;
+        }
+        let left = Vec::from_iter(self.leases.holders_of(inode, right).take(2));
+        if left.len() < 2 || self.waiters.has_call_on(inode, client) {
             self.waiters.wake(inode);
+            self.waiters.rouse(client, |queued_on, _| queued_on == inode);
+        }
+        if let [last] = left[..] {
+            self.waiters.rouse(last, |queued_on, _| queued_on == inode);
         }
     }
 
@@ -208,12 +217,21 @@ impl Volume {
         rights: &[Right],
         may_keep: impl Fn(Right, ClientId) -> bool,
     ) -> Attempt {
-        let (mut clear, is_for_readers) = (true, !rights.contains(&Right::Cached));
+        let (mut outcome, is_for_readers) = (Ok(()), !rights.contains(&Right::Cached));
         for &right in rights {
-            let mut right_clear = !self.may_be_unreclaimed(inode, right);
-            for client in self.leases.holders_of(inode, right).collect::<Vec<_>>() {
-                right_clear &= may_keep(right, client) || self.take(inode, right, client, is_for_readers);
+            let must_go = |&client: &ClientId| !may_keep(right, client);
+            for client in Vec::from_iter(self.leases.unrecalled_holders_of(inode, right).filter(must_go)) {
+                self.take(inode, right, client, is_for_readers);
             }
+            // Each holder is recalled once, so an attempt looks no further than the first that keeps it waiting.
+            let right_clear = loop {
+                let holder = self.leases.holders_of(inode, right).find(must_go);
+                match holder {
+                    Some(client) if self.take(inode, right, client, is_for_readers) => {}
+                    Some(_) => break false,
+                    None => break !self.may_be_unreclaimed(inode, right),
+                }
+            };
             if right == Right::Names || right == Right::Cached && self.tree.is_directory(inode) {
                 self.contention.record_need(inode, right);
             }
@@ -222,9 +240,11 @@ impl Volume {
             } else if !right_clear {
                 self.waiters.block(inode);
             }
-            clear &= right_clear;
+            if !right_clear && outcome.is_ok() {
+                outcome = Err(AttemptError::Queue(inode, Reason::Recall(right)));
+            }
         }
-        if clear { Ok(()) } else { Err(AttemptError::Wait(inode)) }
+        outcome
     }
 
     /// Returns whether the right is gone. Otherwise it has been recalled.

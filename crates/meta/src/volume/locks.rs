@@ -16,6 +16,7 @@ use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Error, Lock, LockKind, MOUNT_BIT, Notice, Reply, Serial};
 
 use super::journal::Gate;
+use super::queues::Reason;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, LEASE_EXPIRES_AFTER, Volume};
 use crate::tree::{Change, HeldLock};
@@ -102,11 +103,11 @@ impl Volume {
                     self.now.moment,
                 );
             }
-            return Err(if may_wait { AttemptError::Wait(inode) } else { Error::WouldBlock.into() });
+            return Err(if may_wait { self.await_lock(inode, wanted) } else { Error::WouldBlock.into() });
         }
         if wait && self.lock_turns.must_pause(inode, &wanted, self.tree.locks(inode), self.now.moment) {
             return Err(if waited < LOCK_WAIT {
-                AttemptError::Wait(inode)
+                self.await_lock(inode, wanted)
             } else {
                 Error::WouldBlock.into()
             });
@@ -129,6 +130,15 @@ impl Volume {
         }
         self.set_locks(inode, locks);
         Ok(())
+    }
+
+    /// A client that has a lock on the file does not queue, since that lock may be what the others wait for.
+    fn await_lock(&self, inode: InodeId, wanted: HeldLock) -> AttemptError {
+        if self.tree.has_locks(inode, wanted.client) {
+            return AttemptError::Wait(inode);
+        }
+        let Lock { flock, kind, first, last, .. } = wanted.lock;
+        AttemptError::Queue(inode, Reason::Lock { flock, is_exclusive: kind == LockKind::Write, first, last })
     }
 
     /// Whether a process would wait for itself, through other processes that wait.

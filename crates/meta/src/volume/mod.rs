@@ -20,7 +20,7 @@
 //!
 //! | Subject | Modules | State |
 //! |---|---|---|
-//! | The life of a call | `calls`, `waiters`, `journal` | `Waiters`, `Journal` |
+//! | The life of a call | `calls`, `waiters`, `queues`, `journal` | `Waiters`, `Journal` |
 //! | Clients | `sessions`, `forfeits`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions`, `Forfeits` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
@@ -60,6 +60,7 @@ mod lost_files;
 mod namespace;
 mod preallocations;
 mod proposals;
+mod queues;
 mod quota;
 mod range_leases;
 mod room;
@@ -174,7 +175,10 @@ pub enum Output {
 #[derive(Debug)]
 enum AttemptError {
     Fail(Error),
+    /// The call is attempted again whenever the inode is woken, and at each tick.
     Wait(InodeId),
+    /// The same, but behind the calls that wait on the inode for the same reason. This is for whatever a crowd can wait for.
+    Queue(InodeId, queues::Reason),
 }
 
 impl From<Error> for AttemptError {
@@ -425,7 +429,7 @@ impl Volume {
         self.tick_trims();
         self.tick_lost_chunks();
         self.tick_doubts();
-        // Whatever waits for time to pass is simply attempted again.
+        // Whatever waits for time to pass is simply attempted again. Of a queue, that is only the front.
         self.waiters.wake_all();
         self.waiters.wake_blocked();
         self.ticked = now.moment;
@@ -498,8 +502,8 @@ impl Volume {
             while let Some(inode) = self.waiters.next_woken() {
                 self.attempt_trim(inode);
                 self.prepare_for_backlog(inode);
-                for waiter in self.waiters.unpark(inode) {
-                    self.waiters.uncount(&waiter);
+                let mut pass = self.waiters.begin_pass(inode, self.now.moment);
+                while let Some(waiter) = self.waiters.unpark_next(&mut pass) {
                     self.attempt(waiter, None);
                     (self.on_progress.0)();
                 }

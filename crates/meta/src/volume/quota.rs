@@ -379,7 +379,7 @@ impl Volume {
         if self.is_too_full_for_layouts() { Error::VolumeFull } else { Error::ByteQuota }
     }
 
-    /// Parks a call until the next tick, at which every waiting call is attempted again. No file has inode
+    /// Parks a call until the next tick, at which it is attempted again. No file has inode
     /// number 0, so nothing wakes the call sooner.
     pub(super) fn wait_for_time(&self) -> AttemptError {
         AttemptError::Wait(self.settings.volume.inode(0))

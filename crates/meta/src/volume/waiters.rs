@@ -1,13 +1,14 @@
 //! The calls that cannot be answered yet. Each is parked on an inode, and is attempted again when that inode
-//! is woken.
+//! is woken. Calls that wait for the same reason stand in a [queue](super::queues), of which only the front is attempted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{Operation, Serial, Unsynced, Want};
 
 use super::AttemptError;
 use super::grants::CallContext;
+use super::queues::{Fronts, Queues, Reason};
 use crate::tree::HeldLock;
 
 /// The most bytes in waiting calls. A large call uses the server's budget for large requests while it waits,
@@ -29,9 +30,23 @@ pub struct Waiter {
     pub has_dropped_pages: bool,
     /// The file that the call [blocked](Waiters::block) in its last attempt.
     pub blocked: Option<InodeId>,
+    /// The inode that the call was last parked on, and its [order](Self::order) there.
+    pub place: Option<(InodeId, u64)>,
 }
 
 impl Waiter {
+    /// Of two calls that are parked on an inode, the one that came to it first has the lower number.
+    pub fn order(&self) -> u64 {
+        self.place.map_or(u64::MAX, |(_, order)| order)
+    }
+
+    /// A call that holds up more than the inode that it waits on must be attempted at every tick to go on doing so.
+    fn may_queue_on(&self, inode: InodeId) -> bool {
+        !self.is_for_stores()
+            && !matches!(self.operation, Operation::CreateSnapshot { .. })
+            && self.blocked.is_none_or(|blocked| blocked == inode)
+    }
+
     pub fn bulk_bytes(&self) -> usize {
         // Half the threshold, because the rest of the message may make a shorter record count as large.
         let is_large = |length: &usize| *length > catena_wire::LARGE_FRAME_BYTES / 2;
@@ -87,10 +102,20 @@ pub fn is_for_stores(operation: &Operation) -> bool {
     }
 }
 
+/// One round of attempts at an inode's calls, in their order.
+#[derive(Debug)]
+pub struct Pass {
+    unparked: VecDeque<Waiter>,
+    fronts: Fronts,
+}
+
 /// The parked calls of a volume, by inode.
 #[derive(Debug, Default)]
 pub struct Waiters {
+    /// The calls that are in no queue: those for stores, and then the others in their order.
     parked: BTreeMap<InodeId, Vec<Waiter>>,
+    queues: Queues,
+    last_order: u64,
     /// The total size of the large appends among the parked calls.
     bulk_bytes: usize,
     /// The locks that processes wait for, by client, owner and the call's sequence number.
@@ -108,10 +133,20 @@ pub struct Waiters {
 
 impl Waiters {
     pub fn count(&self) -> u64 {
-        self.parked.values().map(|waiters| waiters.len() as u64).sum()
+        (self.parked.values().map(Vec::len).sum::<usize>() + self.queues.count()) as u64
     }
 
-    /// The calls that are parked on an inode, or `None` if there are none.
+    /// The client of each call that waits on the inode.
+    pub fn clients_on(&self, inode: InodeId) -> impl Iterator<Item = ClientId> {
+        self.on(inode).into_iter().flatten().chain(self.queues.on(inode)).map(|waiter| waiter.client)
+    }
+
+    pub fn has_call_on(&self, inode: InodeId, client: ClientId) -> bool {
+        self.queues.of(client).any(|(queued_on, _)| queued_on == inode)
+            || self.on(inode).into_iter().flatten().any(|waiter| waiter.client == client)
+    }
+
+    /// The calls that are parked on an inode and are in no queue, or `None` if there are none.
     pub fn on(&self, inode: InodeId) -> Option<&[Waiter]> {
         self.parked.get(&inode).map(Vec::as_slice)
     }
@@ -120,11 +155,22 @@ impl Waiters {
         self.bulk_bytes + waiter.bulk_bytes() <= MAX_WAITING_BYTES
     }
 
-    pub fn park(&mut self, inode: InodeId, waiter: Waiter) {
+    pub fn park(&mut self, inode: InodeId, reason: Option<Reason>, mut waiter: Waiter, now: Moment) {
+        if waiter.place.is_none_or(|(earlier, _)| earlier != inode) {
+            self.last_order += 1;
+            waiter.place = Some((inode, self.last_order));
+        }
         self.bulk_bytes += waiter.bulk_bytes();
         if let Some((inode, wanted)) = waiter.awaited_lock() {
             self.awaited_locks.insert((waiter.client, wanted.lock.owner, waiter.sequence), (inode, wanted));
         }
+        match reason.filter(|_| waiter.may_queue_on(inode)) {
+            Some(reason) => self.queues.push(inode, reason, waiter, now),
+            None => self.park_alone(inode, waiter),
+        }
+    }
+
+    fn park_alone(&mut self, inode: InodeId, waiter: Waiter) {
         let parked = self.parked.entry(inode).or_default();
         if waiter.is_for_stores() {
             self.blocked.insert(inode);
@@ -133,7 +179,8 @@ impl Waiters {
                 |other: &Waiter| is_truncate(other) || (other.is_for_stores() && !is_truncate(&waiter));
             parked.insert(parked.partition_point(is_ahead), waiter);
         } else {
-            parked.push(waiter);
+            let is_ahead = |other: &Waiter| other.is_for_stores() || other.order() < waiter.order();
+            parked.insert(parked.partition_point(is_ahead), waiter);
         }
     }
 
@@ -159,15 +206,33 @@ impl Waiters {
         first.filter(|it| it.client == client).for_each(|it| it.has_dropped_pages = true);
     }
 
-    /// Removes an inode's parked calls. Each counts against [`MAX_WAITING_BYTES`] until [`Self::uncount`].
-    pub fn unpark(&mut self, inode: InodeId) -> Vec<Waiter> {
+    /// Begins to attempt an inode's calls again: all that are in no queue, and the front of each queue.
+    pub fn begin_pass(&mut self, inode: InodeId, now: Moment) -> Pass {
         let unparked = self.parked.remove(&inode).unwrap_or_default();
         let for_stores = &unparked[..unparked.partition_point(Waiter::is_for_stores)];
         self.unparked_for_stores.extend(for_stores.iter().rev().map(|it| it.client));
-        unparked
+        Pass { unparked: unparked.into(), fronts: self.queues.fronts(inode, now) }
     }
 
-    pub fn uncount(&mut self, waiter: &Waiter) {
+    /// The caller must attempt each call before it takes the next.
+    pub fn unpark_next(&mut self, pass: &mut Pass) -> Option<Waiter> {
+        let limit =
+            pass.unparked.front().map_or(u64::MAX, |it| if it.is_for_stores() { 0 } else { it.order() });
+        let waiter = self.queues.take_next(&mut pass.fronts, limit).or_else(|| pass.unparked.pop_front())?;
+        self.uncount(&waiter);
+        Some(waiter)
+    }
+
+    /// Has those of the client's queued calls attempted that `is_freed` picks by file and sequence number, wherever they stand.
+    pub fn rouse(&mut self, client: ClientId, is_freed: impl Fn(InodeId, u64) -> bool) {
+        let freed = self.queues.of(client).filter(|(inode, waiter)| is_freed(*inode, waiter.sequence));
+        for (inode, order) in Vec::from_iter(freed.map(|(inode, waiter)| (inode, waiter.order()))) {
+            self.queues.remove(client, order).into_iter().for_each(|waiter| self.park_alone(inode, waiter));
+            self.wake(inode);
+        }
+    }
+
+    fn uncount(&mut self, waiter: &Waiter) {
         self.bulk_bytes -= waiter.bulk_bytes();
         self.unparked_for_stores.pop_if(|_| waiter.is_for_stores());
         if let Some((_, wanted)) = waiter.awaited_lock() {
@@ -186,7 +251,7 @@ impl Waiters {
     }
 
     pub fn wake_all(&mut self) {
-        self.woken.extend(self.parked.keys());
+        self.woken.extend(self.parked.keys().copied().chain(self.queues.files()));
     }
 
     /// A call that blocked a file and was then refused is not parked, so only this unblocks the file.
@@ -211,6 +276,12 @@ impl Waiters {
         self.blocked.insert(inode);
         self.last_blocked = Some(inode);
         AttemptError::Wait(inode)
+    }
+
+    /// As [`Self::block`], for a call that may queue.
+    pub fn block_for(&mut self, inode: InodeId, reason: Reason) -> AttemptError {
+        self.block(inode);
+        AttemptError::Queue(inode, reason)
     }
 
     pub fn is_blocked(&self, inode: InodeId) -> bool {

@@ -29,6 +29,7 @@ use catena_wire::meta::{
 
 use super::grants::MAX_OWNED_RUNS;
 use super::leases::Right;
+use super::queues::Reason;
 use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Change, Taint, WriteEpoch};
 
@@ -181,7 +182,7 @@ impl Volume {
     pub(super) fn stop_writers(&mut self, inode: InodeId, spared: &[ClientId]) -> Attempt {
         self.recall_modes(inode, spared)?;
         if self.jobs.is_busy(inode) {
-            return Err(self.waiters.block(inode));
+            return Err(self.waiters.block_for(inode, Reason::Job));
         }
         self.stop_sequencing(inode);
         Ok(())
@@ -415,7 +416,7 @@ impl Volume {
         if extends && bytes.start < size || self.tree.has_frozen_chunk(inode, indexes(&bytes)) {
             return Err(Error::NeedsOwnership.into());
         } else if extends && self.waiters.is_blocked(inode) {
-            return Err(AttemptError::Wait(inode));
+            return Err(AttemptError::Queue(inode, Reason::Turn));
         } else if extends {
             self.drain_backlog(inode)?;
             self.await_reservations(inode, bytes.clone())?;

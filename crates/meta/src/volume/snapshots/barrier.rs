@@ -171,7 +171,7 @@ impl Volume {
                 Ok(()) if !self.tree.write_epochs.contains_key(&inode) => {}
                 Ok(()) => result = Err(AttemptError::Wait(inode)),
                 // The call parks on the last file, whose recall went out last, so that it is seldom woken in vain.
-                Err(wait @ AttemptError::Wait(_)) => result = Err(wait),
+                Err(wait @ (AttemptError::Wait(_) | AttemptError::Queue(..))) => result = Err(wait),
                 Err(failure) => return Err(failure),
             }
         }

@@ -184,6 +184,7 @@ impl Volume {
             is_scheduled: true,
             has_dropped_pages: false,
             blocked: None,
+            place: None,
         };
         self.attempt(waiter, None);
     }

@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
+use catena_types::Epoch;
+
 use super::*;
+use crate::volume::Work;
 use crate::work;
 
 const SIZES: [u64; 3] = [300, 3000, 12_500];
@@ -120,6 +123,60 @@ impl Crowd {
         }
         self.tick_unheard(TICK);
     }
+
+    /// Lets the hosts answer their notices, a share at each tick, until the calls have been answered.
+    fn serve(
+        &mut self,
+        tickets: Vec<Ticket>,
+        mut answer: impl FnMut(&mut Self, usize, Notice),
+    ) -> Vec<Response> {
+        for _ in 0..10 * TICKS_TO_ANSWER {
+            self.tick();
+            for _ in 0..self.hosts.len() / TICKS_TO_ANSWER {
+                let Some((host, notice)) = self.notices.pop_front() else { break };
+                answer(self, host, notice);
+            }
+            for Job { inode, epoch, work, .. } in std::mem::take(&mut self.jobs) {
+                let is_first_write = matches!(work, Work::Write { bound, .. } if bound.is_empty());
+                self.volume.finished(inode, Ok(striped(0..is_first_write.into(), epoch.0)), self.now);
+            }
+            if tickets.iter().all(|ticket| self.replies.contains_key(ticket)) {
+                break;
+            }
+        }
+        self.answers(tickets)
+    }
+
+    fn give_back(&mut self, host: usize, notice: Notice) {
+        if let Notice::Recall(Recall { inode, serial, names, mode, .. }) = notice {
+            let (forget, abandon, follows, writer_report, long_write_report) = Default::default();
+            let release = Release {
+                inode,
+                serial,
+                names,
+                mode,
+                forget,
+                abandon,
+                follows,
+                writer_report,
+                long_write_report,
+            };
+            self.send_with(host, vec![release], Operation::Release);
+        }
+    }
+
+    /// A file that every host has open for writing, with a shared lease.
+    fn share_file(&mut self) -> (InodeId, Epoch) {
+        let creation = self.send(0, create(ROOT, "shared", new_inode(Kind::File)));
+        let inode = info(self.answers(vec![creation]).remove(0)).inode;
+        self.all_call(|_| acquire(inode, Want::Name));
+        self.all_call(|_| Operation::SetWriter { inode, is_writer: true, report: 1 });
+        let grants = self.all_send(|_| acquire(inode, Want::WriteSlice));
+        let modes = Vec::from_iter(self.serve(grants, Self::give_back).into_iter().map(|it| mode(&info(it))));
+        let LeaseMode::SharedWrite(epoch) = modes[0] else { panic!("{:?}", modes[0]) };
+        assert!(modes.iter().all(|&mode| mode == modes[0]));
+        (inode, epoch)
+    }
 }
 
 /// `scene` returns the steps of the part that is measured.
@@ -157,4 +214,82 @@ fn calls_after_a_stall_do_not_pay_for_other_hosts_write_leases() {
             assert!(crowd.all_call(missing).iter().all(|it| matches!(it, Err(Error::NotFound))));
         })
     });
+}
+
+fn append(inode: InodeId) -> Operation {
+    Operation::Append { inode, bytes: b"record".as_slice().into() }
+}
+
+#[test]
+fn a_crowd_opens_one_file_for_writing() {
+    assert_scales(|crowd| steps_of(|| _ = crowd.share_file()));
+}
+
+#[test]
+fn a_log_is_repaired_under_a_crowd_of_appenders() {
+    assert_scales(|crowd| {
+        let (inode, _) = crowd.share_file();
+        steps_of(|| {
+            let mut appends = crowd.all_send(|_| append(inode));
+            (0..TICKS_TO_ANSWER).for_each(|_| crowd.tick());
+            crowd.jobs.pop().expect("the first record is being written");
+            crowd.volume.finished(inode, Err(JobError::Stalled), crowd.now);
+            appends.extend(crowd.all_send(|_| append(inode)));
+            let offsets =
+                Vec::from_iter(crowd.serve(appends, Crowd::give_back).into_iter().map(|it| match it {
+                    Ok(Reply::Appended { offset }) => offset,
+                    other => panic!("{other:?}"),
+                }));
+            assert!(offsets.is_sorted_by(|earlier, later| earlier < later), "appends keep their order");
+        })
+    });
+}
+
+#[test]
+fn a_crowd_makes_one_directory() {
+    assert_scales(|crowd| {
+        assert!(
+            crowd
+                .all_call(|_| acquire(ROOT, Want::Status))
+                .into_iter()
+                .all(|it| mode(&info(it)) == LeaseMode::Cached)
+        );
+        steps_of(|| {
+            let calls = crowd.all_send(|_| create(ROOT, "step-100", new_inode(Kind::Directory)));
+            let answers = crowd.serve(calls, Crowd::give_back);
+            assert!(answers[0].is_ok() && answers[1..].iter().all(|it| matches!(it, Err(Error::Exists))));
+        })
+    });
+}
+
+#[test]
+fn a_crowd_takes_one_lock_in_the_order_of_arrival() {
+    assert_scales(|crowd| {
+        let call = |kind| Operation::Lock {
+            inode: ROOT,
+            lock: Lock { flock: true, owner: 1, pid: 1, kind, first: 0, last: u64::MAX },
+            wait: true,
+            detect_deadlock: false,
+        };
+        steps_of(|| {
+            for (host, ticket) in crowd.all_send(|_| call(LockKind::Write)).into_iter().enumerate() {
+                assert!(crowd.answers(vec![ticket])[0].is_ok());
+                crowd.send(host, call(LockKind::Unlock));
+            }
+        })
+    });
+}
+
+#[test]
+fn a_call_deep_in_a_queue_is_withdrawn_at_once() {
+    let mut crowd = Crowd::new(100);
+    crowd.all_call(|_| acquire(ROOT, Want::Status));
+    let operation = create(ROOT, "step-100", new_inode(Kind::Directory));
+    crowd.all_send(|_| operation.clone());
+    let Host { joined: join_serial, sequence, .. } = crowd.hosts[50];
+    let (client, releases) = (client(50), Vec::new());
+    let call =
+        Call { client, join_serial, sequence, oldest_in_flight: 0, releases, operation, withdraw: true };
+    let withdrawal = crowd.post(Request::Call(call));
+    assert!(matches!(crowd.answers(vec![withdrawal])[0], Err(Error::Withdrawn)));
 }
