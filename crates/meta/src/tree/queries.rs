@@ -95,10 +95,6 @@ impl Tree {
         self.range_leases_in(inode, index..index + 1).next().is_some()
     }
 
-    pub fn leased_chunk_count(&self, inode: InodeId) -> u64 {
-        self.range_leases_in(inode, 0..u64::MAX).map(|(leased, _)| leased.end - leased.start).sum()
-    }
-
     /// The index of the first chunk that is not wholly below the file's size.
     pub fn end_index(&self, inode: InodeId) -> u64 {
         self.inodes[&inode].record.size / u64::from(CHUNK_BYTES)

@@ -468,7 +468,7 @@ impl Volume {
 
     fn attributes(&self, inode: InodeId, record: &Record) -> Attributes {
         // `tar` takes a file with no blocks for one hole, so chunks that may be buffered must count.
-        let chunks = self.tree.inodes[&inode].layout.chunk_count() + self.tree.leased_chunk_count(inode);
+        let chunks = self.tree.inodes[&inode].layout.chunk_count() + self.range_index.chunk_count(inode);
         let preallocated_size = self.tree.preallocations.get(&inode).map_or(0, |it| it.allocated_bytes);
         let stored = Attributes { preallocated_size, ..attributes(record, chunks, self.gaps_end(inode)) };
         self.tree.with_live_rights(inode, stored)

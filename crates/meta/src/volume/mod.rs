@@ -26,7 +26,7 @@
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
 //! | Names and attributes | `namespace`, `attributes` | only the tree |
 //! | Advisory locks | `locks`, `lock_turns` | `LockTurns` |
-//! | Writing files | `writing`, `range_leases`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeRecalls`, `Jobs` |
+//! | Writing files | `writing`, `range_leases`, `range_index`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeIndex`, `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
 //! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
@@ -62,6 +62,7 @@ mod preallocations;
 mod proposals;
 mod queues;
 mod quota;
+mod range_index;
 mod range_leases;
 mod room;
 mod sessions;
@@ -237,6 +238,7 @@ pub struct Volume {
     unshare_at: BTreeMap<InodeId, Moment>,
     /// The shared write epochs that this leader has begun, and in which no writer has been allowed anything but appends.
     appending_epochs: BTreeMap<InodeId, Epoch>,
+    range_index: range_index::RangeIndex,
     range_recalls: RangeRecalls,
     slice_times: BTreeMap<InodeId, slice_times::SliceTimes>,
     backlogs: Backlogs,
@@ -290,6 +292,7 @@ impl Volume {
             shared: BTreeMap::new(),
             unshare_at: BTreeMap::new(),
             appending_epochs: BTreeMap::new(),
+            range_index: Default::default(),
             range_recalls: RangeRecalls::default(),
             slice_times: BTreeMap::new(),
             backlogs: Backlogs::default(),
@@ -315,6 +318,7 @@ impl Volume {
         }
         volume.begin_recording_writes();
         volume.drop_senseless_rows();
+        volume.inherit_range_leases();
         volume.inherit_preallocations();
         volume.inherit_room();
         volume.inherit_sessions();

@@ -15,20 +15,19 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{CHUNK_BYTES, ClientId, Epoch, InodeId, MAX_FILE_BYTES, Moment};
-use catena_wire::meta::{Error, LeaseMode, Leased, MAX_LEASED_CHUNKS, Notice, Publication, Reply};
+use catena_wire::meta::{Error, LeaseMode, Leased, MAX_LEASED_CHUNKS, Notice, Publication, Reply, Serial};
 
 use super::journal::Gate;
+use super::queues::Reason;
+use super::range_index::{RECALL_INTERVAL, RangeLease};
 use super::writing::indexes;
 use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Change, Taint};
 
 const CHUNK: u64 = CHUNK_BYTES as u64;
-/// A recall can overtake the grant of its lease, and is then ignored. So it is repeated while a call waits.
-const RECALL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// When each recent recall of a range was sent, by file, first index and end.
 #[derive(Debug, Default)]
@@ -49,6 +48,18 @@ impl RangeRecalls {
 }
 
 impl Volume {
+    pub(super) fn inherit_range_leases(&mut self) {
+        for (&(inode, start), &(end, holder)) in &self.tree.range_leases {
+            self.range_index.insert(inode, RangeLease::new(start..end, holder, Serial(0)));
+        }
+    }
+
+    fn add_range_lease(&mut self, inode: InodeId, lease: RangeLease) {
+        let Range { start, end } = lease.indexes;
+        self.change(Change::RangeLease { inode, start, lease: Some((end, lease.holder)) });
+        self.range_index.insert(inode, lease);
+    }
+
     /// Leases the first hole in `needed`, and the holes that follow it up to `ahead` chunks past `needed`.
     /// Returns their indexes, which are empty if the write should be made without a lease.
     pub(super) fn lease_range(
@@ -78,7 +89,9 @@ impl Volume {
         let Some(start) = first_hole.filter(|_| !is_lone && !self.has_other_appender(inode, client)) else {
             return Ok(0..0);
         };
-        if self.jobs.is_being_created(inode, start) || self.waiters.is_blocked(inode) {
+        if self.waiters.is_blocked(inode) {
+            return Err(AttemptError::Queue(inode, Reason::Turn));
+        } else if self.jobs.is_being_created(inode, start) {
             return Err(AttemptError::Wait(inode));
         }
         let end = if self.backlogs.is_pending(inode) { end.min(self.tree.end_index(inode)) } else { end };
@@ -90,7 +103,8 @@ impl Volume {
         };
         let leased = start..start + (start..end).take_while(is_free).count() as u64;
         if !leased.is_empty() {
-            self.change(Change::RangeLease { inode, start, lease: Some((leased.end, client)) });
+            let granted = self.next_serial();
+            self.add_range_lease(inode, RangeLease::new(leased.clone(), client, granted));
             self.quota_ledger.add_grant(inode, (leased.end - start) * CHUNK);
             self.room.hold((leased.end - start) * CHUNK);
             if self.has_other_writer(inode, client) {
@@ -173,15 +187,34 @@ impl Volume {
         outcome
     }
 
-    /// Succeeds once no other client has a range lease on the file, and keeps new leases out until then.
-    pub(super) fn recall_ranges_of_others(&mut self, inode: InodeId, client: ClientId) -> Attempt {
-        let mut outcome = Ok(());
-        for (leased, holder) in Vec::from_iter(self.tree.range_leases_in(inode, 0..u64::MAX)) {
-            if holder != client && !self.take_range(inode, holder, leased) {
-                outcome = Err(self.waiters.block(inode));
+    /// Succeeds once the range leases that had been granted by `serial` are gone, but for those of `spared`. Later leases
+    /// have no write that had returned by then, so the file's other writers carry on.
+    ///
+    /// All the calls that wait share each lease's recall, and an attempt looks no further than the oldest lease.
+    pub(super) fn flush_ranges(
+        &mut self,
+        inode: InodeId,
+        serial: Serial,
+        spared: Option<ClientId>,
+    ) -> Attempt {
+        let (must_go, now) = (|lease: &&RangeLease| Some(lease.holder) != spared, self.now.moment);
+        let due = Vec::from_iter(self.range_index.due_recalls(inode, serial, now).filter(must_go).cloned());
+        due.iter().for_each(|lease| self.range_index.record_recall(inode, lease.indexes.start, now));
+        due.into_iter().for_each(|lease| _ = self.take_range(inode, lease.holder, lease.indexes));
+        loop {
+            let oldest = self.range_index.granted_by(inode, serial).find(must_go).map(|lease| lease.holder);
+            match oldest {
+                Some(holder) if self.take_mode_if_forfeited(inode, holder) => {}
+                Some(_) => return Err(AttemptError::Queue(inode, Reason::EarlierRanges)),
+                None => return Ok(()),
             }
         }
-        outcome
+    }
+
+    /// Succeeds once no other client has a range lease on the file, and keeps new leases out until then.
+    pub(super) fn recall_ranges_of_others(&mut self, inode: InodeId, client: ClientId) -> Attempt {
+        self.flush_ranges(inode, Serial(u64::MAX), Some(client))
+            .map_err(|_| self.waiters.block_for(inode, Reason::EarlierRanges))
     }
 
     /// Succeeds once no buffered write can lie past the size. Only the highest lease is recalled, because the
@@ -193,7 +226,7 @@ impl Volume {
                 break;
             };
             if !self.take_range(inode, holder, leased.start.max(first)..leased.end) {
-                return Err(self.waiters.block(inode));
+                return Err(self.waiters.block_for(inode, Reason::RangesPastEnd));
             }
         }
         Ok(())
@@ -227,22 +260,19 @@ impl Volume {
 
     /// For a client whose mode is ending.
     pub(super) fn drop_range_leases(&mut self, inode: InodeId, client: ClientId) {
-        let held = self.tree.range_leases_in(inode, 0..u64::MAX).filter(|(_, holder)| *holder == client);
-        Vec::from_iter(held).iter().for_each(|(leased, _)| self.end_range_leases(inode, leased));
+        let held = Vec::from_iter(self.range_index.held_by(inode, client).map(|lease| lease.indexes.clone()));
+        held.iter().for_each(|leased| self.end_range_leases(inode, leased));
         self.cut_dropped_sizes(inode);
     }
 
     /// Whatever a lease covers outside `indexes` stays leased.
     fn end_range_leases(&mut self, inode: InodeId, indexes: &Range<u64>) {
-        for (leased, holder) in Vec::from_iter(self.tree.range_leases_in(inode, indexes.clone())) {
+        for (leased, _) in Vec::from_iter(self.tree.range_leases_in(inode, indexes.clone())) {
             self.change(Change::RangeLease { inode, start: leased.start, lease: None });
+            let whole = self.range_index.remove(inode, leased.start);
             for rest in [leased.start..indexes.start, indexes.end..leased.end] {
                 if !rest.is_empty() {
-                    self.change(Change::RangeLease {
-                        inode,
-                        start: rest.start,
-                        lease: Some((rest.end, holder)),
-                    });
+                    self.add_range_lease(inode, whole.part(rest));
                 }
             }
         }

@@ -12,6 +12,7 @@ use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{Notice, Serial, Timestamp};
 
 use super::journal::Gate;
+use super::queues::Reason;
 use super::{Attempt, AttemptError, Volume};
 
 /// A dead writer must not hold up every `open` of a checkpoint.
@@ -35,28 +36,38 @@ impl Volume {
         if self.slice_times.get(&inode).is_some_and(|times| times.finished > arrived) {
             return Ok(());
         }
+        let now = self.now.moment;
+        if let Some(times) = self.slice_times.get_mut(&inode) {
+            let has_left = |&it: &ClientId| {
+                self.tree.is_expired(it) || self.range_index.held_by(inode, it).next().is_none()
+            };
+            while times.awaited.first().is_some_and(has_left) {
+                times.awaited.pop_first();
+            }
+            if times.awaited.is_empty() {
+                times.finished = times.round;
+                if times.finished > arrived {
+                    return Ok(());
+                }
+            } else if now - times.began >= MAX_WAIT_FOR_ANSWERS {
+                self.grow(inode, 0);
+                return Ok(());
+            } else {
+                return Err(AttemptError::Queue(inode, Reason::SliceTimes));
+            }
+        }
         let holders = self.tree.range_leases_in(inode, 0..u64::MAX).map(|(_, holder)| holder);
         let holders = BTreeSet::from_iter(holders.filter(|&holder| !self.tree.is_expired(holder)));
         if holders.is_empty() {
             return Ok(());
         }
-        let (serial, now) = (self.next_serial(), self.now.moment);
+        let serial = self.next_serial();
         let times = self.slice_times.entry(inode).or_default();
-        times.awaited.retain(|it| holders.contains(it));
-        if times.awaited.is_empty() {
-            times.finished = times.round;
-            if times.finished > arrived {
-                return Ok(());
-            }
-            (times.round, times.began, times.awaited) = (serial, now, holders.clone());
-            holders
-                .into_iter()
-                .for_each(|it| self.notify(it, Gate::default(), Notice::QuerySize { inode, serial }));
-        } else if now - times.began >= MAX_WAIT_FOR_ANSWERS {
-            self.grow(inode, 0);
-            return Ok(());
-        }
-        Err(AttemptError::Wait(inode))
+        (times.round, times.began, times.awaited) = (serial, now, holders.clone());
+        holders
+            .into_iter()
+            .for_each(|it| self.notify(it, Gate::default(), Notice::QuerySize { inode, serial }));
+        Err(AttemptError::Queue(inode, Reason::SliceTimes))
     }
 
     pub(super) fn report_last_write(

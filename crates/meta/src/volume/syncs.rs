@@ -45,7 +45,8 @@ impl Volume {
             }
             self.decide_proposal(inode)?;
         }
-        self.recall_ranges_of_others(inode, waiter.client).and(self.await_appends(inode, waiter.arrived))?;
+        self.flush_ranges(inode, waiter.arrived, Some(waiter.client))
+            .and(self.await_appends(inode, waiter.arrived))?;
         Ok(self.sync_state(inode))
     }
 
@@ -72,7 +73,8 @@ impl Volume {
             if self.leases.owner(inode).is_some_and(|owner| owner != client) {
                 self.recall(inode, &[Right::Owned], None)?;
             }
-            self.sync(waiter, inode)?;
+            let recalled = self.recall_ranges_of_others(inode, client);
+            recalled.and(self.sync(waiter, inode))?;
             self.end_early_appends_of_others(inode, client)?;
         }
         self.edit_hold(inode, client, |hold| {
@@ -207,7 +209,7 @@ impl Volume {
     }
 
     pub(super) fn has_range_lease(&self, inode: InodeId, client: ClientId) -> bool {
-        self.tree.range_leases_in(inode, 0..u64::MAX).any(|(_, holder)| holder == client)
+        self.range_index.held_by(inode, client).next().is_some()
     }
 
     pub(super) fn record_dropped(&mut self, inode: InodeId, lost: Unsynced) {

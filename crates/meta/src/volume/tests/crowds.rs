@@ -293,3 +293,81 @@ fn a_call_deep_in_a_queue_is_withdrawn_at_once() {
     let withdrawal = crowd.post(Request::Call(call));
     assert!(matches!(crowd.answers(vec![withdrawal])[0], Err(Error::Withdrawn)));
 }
+
+fn sync(inode: InodeId) -> Operation {
+    Operation::Sync { inode, known_loss: Serial(0), is_appender: false }
+}
+
+fn lease_chunk((inode, epoch): (InodeId, Epoch), index: usize) -> Operation {
+    Operation::LeaseRange { inode, epoch, needed: index as u64..index as u64 + 1, ahead: 0 }
+}
+
+fn publish_chunk((inode, epoch): (InodeId, Epoch), index: usize) -> Operation {
+    let indexes = index as u64..index as u64 + 1;
+    let (size, bound) = (indexes.end * CHUNK, striped(indexes.clone(), epoch.0));
+    let (returned, discarded) = (vec![indexes], Vec::new());
+    Operation::Publish(Publication {
+        inode,
+        epoch,
+        returned,
+        bound,
+        discarded,
+        size,
+        gaps_end: 0,
+        last_write: None,
+    })
+}
+
+#[test]
+fn a_crowd_syncs_its_slices_of_one_file() {
+    assert_scales(|crowd| {
+        let file = crowd.share_file();
+        let steps = steps_of(|| {
+            assert!(crowd.all_call(|host| lease_chunk(file, host)).iter().all(Result::is_ok));
+            let syncs = crowd.all_send(|_| sync(file.0));
+            let mut has_published = vec![false; crowd.hosts.len()];
+            let answers = crowd.serve(syncs, |crowd, host, _| {
+                if !std::mem::replace(&mut has_published[host], true) {
+                    crowd.send(host, publish_chunk(file, host));
+                }
+            });
+            assert!(answers.iter().all(|it| matches!(it, Ok(Reply::Done))));
+        });
+        assert_eq!(crowd.volume.tree.inodes[&file.0].layout.chunk_count(), crowd.hosts.len() as u64);
+        steps
+    });
+}
+
+#[test]
+fn a_crowd_stats_a_file_whose_slices_it_is_writing() {
+    assert_scales(|crowd| {
+        let (inode, epoch) = crowd.share_file();
+        let size = crowd.hosts.len();
+        crowd.send(0, lease_chunk((inode, epoch), size));
+        crowd.send(0, publish_chunk((inode, epoch), size));
+        crowd.all_call(|host| lease_chunk((inode, epoch), host));
+        steps_of(|| {
+            let stats = crowd.all_send(|_| acquire(inode, Want::Status));
+            let answers = crowd.serve(stats, |crowd, host, notice| {
+                crowd
+                    .send(host, Operation::ReportSize { inode, query: notice.serial(), size_and_time: None });
+            });
+            assert!(answers.into_iter().all(|it| info(it).attributes.size == (size as u64 + 1) * CHUNK));
+        })
+    });
+}
+
+#[test]
+fn a_sync_waits_for_earlier_range_leases_and_holds_up_no_later_one() {
+    let mut crowd = Crowd::new(20);
+    let file = crowd.share_file();
+    crowd.send(1, lease_chunk(file, 1));
+    let waiting = crowd.send(0, sync(file.0));
+    let later = crowd.send(2, lease_chunk(file, 2));
+    assert!(matches!(&crowd.answers(vec![later])[0], Ok(Reply::Leased(leased)) if leased.indexes == (2..3)));
+    (0..40).for_each(|_| crowd.tick());
+    assert!(!crowd.replies.contains_key(&waiting));
+    assert!(crowd.notices.iter().all(|&(host, _)| host == 1) && (2..=6).contains(&crowd.notices.len()));
+    crowd.send(1, publish_chunk(file, 1));
+    assert!(matches!(crowd.answers(vec![waiting])[0], Ok(Reply::Done)));
+}
