@@ -22,6 +22,8 @@ pub struct Forfeits {
     expired: BTreeSet<ClientId>,
     /// Their `SharedWrite` leases.
     shared_writers: BTreeSet<(InodeId, ClientId)>,
+    /// The files of those that have expired in this tick. A job's hosts die together, and each file is dealt with once.
+    with_new_expiries: BTreeSet<InodeId>,
     /// Every session has expired, and no client has been heard since.
     have_all_expired: bool,
     /// Once a client has been heard again: when the others' time to return ends.
@@ -36,6 +38,10 @@ impl Forfeits {
         self.shared_writers.range((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT)).map(|&(_, client)| client)
     }
 
+    pub fn take_files_with_new_expiries(&mut self) -> BTreeSet<InodeId> {
+        std::mem::take(&mut self.with_new_expiries)
+    }
+
     pub fn remove_writer(&mut self, inode: InodeId, client: ClientId) {
         self.shared_writers.remove(&(inode, client));
     }
@@ -45,6 +51,7 @@ impl Volume {
     /// Call once the write leases have been inherited.
     pub(super) fn inherit_expired_sessions(&mut self) {
         Vec::from_iter(self.expired_sessions()).into_iter().for_each(|client| self.record_expiry(client));
+        self.forfeits.with_new_expiries.clear();
     }
 
     /// For a session that has just been stored as expired.
@@ -53,7 +60,10 @@ impl Volume {
         let is_shared_writer = |key: &(InodeId, ClientId)| {
             self.tree.writers.contains(key) && !self.tree.write_epochs[&key.0].owned
         };
-        self.forfeits.shared_writers.extend(held.map(|&inode| (inode, client)).filter(is_shared_writer));
+        for (inode, client) in held.map(|&inode| (inode, client)).filter(is_shared_writer) {
+            self.forfeits.shared_writers.insert((inode, client));
+            self.forfeits.with_new_expiries.insert(inode);
+        }
         self.forfeits.expired.insert(client);
         self.forfeits.have_all_expired = self.forfeits.expired.len() == self.tree.sessions.len();
     }

@@ -195,12 +195,12 @@ impl Volume {
         self.tree.inodes.get(&inode).map_or(0, |file| file.layout.runs().len())
     }
 
-    /// For a session that has just expired. Other holders of shared leases use the file without asking meta, so the
+    /// For a file of which a writer has just expired. Other holders of shared leases use the file without asking meta, so the
     /// session's late writes could overwrite theirs unless it loses its lease now. If they are all silent too, or have just been,
     /// [`Self::unshare_uncontended`] does that a little after one of them is heard again.
-    pub(super) fn unshare_if_used_without(&mut self, inode: InodeId, expired: ClientId) {
+    pub(super) fn unshare_if_still_used(&mut self, inode: InodeId) {
         let is_steady = |user| !self.has_just_returned(user);
-        if self.tree.writers.contains(&(inode, expired)) && self.users(inode).any(is_steady) {
+        if self.users(inode).any(is_steady) {
             self.unshare(inode);
         }
     }

@@ -503,6 +503,10 @@ impl Volume {
                 self.store_silence(client, silence);
             }
         }
+        self.forfeits
+            .take_files_with_new_expiries()
+            .into_iter()
+            .for_each(|inode| self.unshare_if_still_used(inode));
     }
 
     /// Ends surplus sessions, and sets the limit on each session's holds. Expired sessions' holds are not
@@ -651,7 +655,6 @@ impl Volume {
             self.edit_hold(inode, client, |hold| hold.expire(may_have_stores));
             self.drop_from_execution(inode, client);
             self.drop_from_followers(inode, client);
-            self.unshare_if_used_without(inode, client);
         }
         self.backlogs.acknowledge_session(client);
         self.stop_awaiting(client);

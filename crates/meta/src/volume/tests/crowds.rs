@@ -371,3 +371,18 @@ fn a_sync_waits_for_earlier_range_leases_and_holds_up_no_later_one() {
     crowd.send(1, publish_chunk(file, 1));
     assert!(matches!(crowd.answers(vec![waiting])[0], Ok(Reply::Done)));
 }
+
+#[test]
+fn all_but_one_of_a_files_writers_die_together() {
+    assert_scales(|crowd| {
+        let (inode, _) = crowd.share_file();
+        steps_of(|| {
+            for _ in 0..25 {
+                crowd.idle.retain(|&host| host == 0);
+                crowd.tick();
+                crowd.tick_unheard(Duration::from_millis(500));
+            }
+            assert!(crowd.volume.tree.writers_of(inode).all(|writer| writer == client(0)));
+        })
+    });
+}
