@@ -25,7 +25,7 @@ nor does a fault that hits all candidates alike. An answer must come back for a 
 
 A user whose own link loses packets misses now one candidate and now another. A standby therefore bids for a single user only if at
 most two of that user's last sixteen check-ins with it took over 50 ms, our shortest retransmission timeout. Half of all servers or of all clients are
-believed on any link, so that a handover also works while the links are full. If a new leader is outbid within 3 s, the wait doubles each time.
+believed on any link, so that a handover also works while the links are full. Clients that are under 1% of the users [must have missed the leader for 2 s](bugs/leaders-handed-over-for-three-users.md). If a new leader is outbid within 3 s, the wait doubles each time.
 
 **What an isolated leader may conclude.** While it is being outbid, a manager gives silent servers 5 s in place of 1.5 s, and a meta leader
 lets no session lapse. If no standby is better off, the leader stays. A manager that hears no server at all declares none dead. A meta

@@ -31,6 +31,11 @@ const SLACK: Duration = Duration::from_millis(250);
 const MIN_CROWD: usize = 64;
 const ARRIVAL_TIME_PER_USER: Duration = Duration::from_millis(5);
 const MAX_ARRIVAL_TIME: Duration = Duration::from_secs(20);
+/// Among thousands of clients a few are always missing some answer, and a handover stalls all the others. So fewer than one
+/// in this many are believed only once they have not reached the leader for [`PATIENCE_OF_FEW`].
+const FEW_ARE_ONE_IN: usize = 100;
+/// At least two check-ins in a row. A longer time would not leave a handover within six seconds of a partition.
+const PATIENCE_OF_FEW: Duration = Duration::from_secs(2);
 const MAX_USERS: usize = 100_000;
 const MAX_CANDIDATES_LISTED: usize = 1024;
 
@@ -73,6 +78,8 @@ struct User {
     check_in: CheckIn,
     arrived_at: Moment,
     heard_at: Moment,
+    /// For a client: when it last reached each candidate, within [`PATIENCE_OF_FEW`].
+    lately_reached: BTreeMap<CandidateId, Moment>,
 }
 
 impl User {
@@ -104,8 +111,13 @@ impl CheckIns {
         }
         let has_room = self.users.len() < MAX_USERS || self.users.contains_key(&from);
         if has_room && check_in.reaches.len() <= MAX_CANDIDATES_LISTED {
-            let arrived_at = self.users.get(&from).map_or(now, |user| user.arrived_at);
-            self.users.insert(from, User { kind, check_in, arrived_at, heard_at: now });
+            let earlier = self.users.remove(&from).map(|user| (user.arrived_at, user.lately_reached));
+            let (arrived_at, mut lately_reached) = earlier.unwrap_or((now, BTreeMap::new()));
+            lately_reached.retain(|_, reached_at| now - *reached_at < PATIENCE_OF_FEW);
+            if kind == UserKind::Client {
+                lately_reached.extend(check_in.reaches.iter().map(|&candidate| (candidate, now)));
+            }
+            self.users.insert(from, User { kind, check_in, arrived_at, heard_at: now, lately_reached });
         }
         CheckInAck { candidate: self.candidate, interval: self.interval() }
     }
@@ -113,7 +125,8 @@ impl CheckIns {
     /// For a standby: how many users reach it but not the leader, if that is evidence against the leader.
     ///
     /// A user whose own link loses packets misses now one candidate and now another. So one user is believed only if
-    /// its link to this standby is clean. Half of all servers, or of all clients, are believed in any case.
+    /// its link to this standby is clean. Half of all servers, or of all clients, are believed in any case. A few clients
+    /// among many must have missed the leader for a while.
     pub fn bid(&self, leader: CandidateId, now: Moment) -> Option<u32> {
         let arrival_time = time_to_absorb(self.users.len());
         let is_stranded = |user: &&User| {
@@ -122,8 +135,12 @@ impl CheckIns {
                 && now - user.arrived_at >= arrival_time
         };
         let stranded = || self.users(now).filter(is_stranded);
-        let is_believed =
-            |user: &User| user.check_in.link == LinkQuality::Clean && user.kind != UserKind::Guest;
+        let are_few = stranded().count() * FEW_ARE_ONE_IN < self.users(now).count();
+        let is_believed = |user: &User| {
+            user.check_in.link == LinkQuality::Clean
+                && user.kind != UserKind::Guest
+                && !(are_few && user.lately_reached.contains_key(&leader))
+        };
         let is_half_of = |servers: bool| {
             let is_of_class = |user: &&User| (user.kind == UserKind::Server) == servers;
             let count = stranded().filter(is_of_class).count();
@@ -333,6 +350,25 @@ mod tests {
             check_ins.bid(LEADER, at(second * 1000)).is_some()
         });
         assert_eq!(first_bid, Some(15));
+    }
+
+    #[test]
+    fn a_few_clients_among_thousands_are_stranded_only_if_that_lasts() {
+        let seconds_until_bid = |stranded: u16, kind| {
+            let mut check_ins = CheckIns::new(STANDBY);
+            let first_bid = (0..40).find(|&second| {
+                for port in 0..3000 {
+                    let is_stranded = port < stranded && second >= 20;
+                    let reaches = if is_stranded { vec![STANDBY] } else { vec![LEADER, STANDBY] };
+                    let check_in = CheckIn { reaches, link: LinkQuality::Clean };
+                    check_ins.hear(([10, 0, 0, 1], port).into(), kind, check_in, at(second * 1000));
+                }
+                check_ins.bid(LEADER, at(second * 1000)).is_some()
+            });
+            first_bid.map(|second| second - 20)
+        };
+        let cases = [(3, UserKind::Client), (30, UserKind::Client), (1, UserKind::Server)];
+        assert_eq!(cases.map(|(stranded, kind)| seconds_until_bid(stranded, kind)), [1, 0, 0].map(Some));
     }
 
     #[test]
