@@ -11,7 +11,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
-| [A log that 3,000 hosts append to overloads meta, which then expires live hosts](log-of-thousands-of-hosts-overloads-meta.md) | hang or crash |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [`syncfs` stopped succeeding after a crash, on an emulated Linux 6.1](syncfs-stalled-on-an-emulated-kernel.md) | hang |
@@ -184,6 +183,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Lowering a size without the inode lock could raise it unrecorded](lowering-without-the-lock-could-raise-the-size.md) | lost data |
 | [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |
 | [The members that noticed a lost write were evicted](member-that-noticed-a-lost-write-was-evicted.md) | lost data |
+| [Meta expired healthy hosts whose renewals were waiting in its own inbox](meta-blamed-hosts-for-its-own-backlog.md) | lost data |
 | [A mistyped address of etcd became a local directory](mistyped-etcd-address-became-a-directory.md) | lost data |
 | [A move left both of a chain's copies on one server](move-left-both-copies-on-one-server.md) | lost data |
 | [A neighbour's lock lets a program that has lost its own lock truncate the file](neighbours-lock-admits-a-late-truncate.md) | lost data |
@@ -255,6 +255,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`fsync` and `close` skipped the stores that were made through an alias](sync-skipped-the-stores-of-an-alias.md) | lost data |
 | [`fsync`, `close` and `rename` succeed on a file whose bytes the chains have lost](sync-succeeds-on-a-file-in-doubt.md) | lost data |
 | [A synced store was dropped, or mixed into a value that nobody wrote](synced-store-was-dropped-or-mixed.md) | lost data |
+| [A checkpoint of 3,000 hosts to one file froze meta, and lost slices](syncs-of-one-file-froze-meta.md) | lost data |
 | [`restore table` overlooks servers that were added after the backup](table-restore-overlooks-added-servers.md) | lost data |
 | [A truncate just after a punch let older stores overwrite another host's write](truncate-after-a-punch-let-another-writer-in.md) | lost data |
 | [A partitioned host's truncate emptied the next lock holder's file](truncate-lands-after-its-lock-was-lost.md) | lost data |
@@ -514,6 +515,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Two hosts' large writes and write-backs waited for each other](large-writes-and-write-backs-deadlocked.md) | hang or crash |
 | [A load from a mapping never ended while commits were slow and other hosts wrote the file](late-grants-starved-a-mapped-read.md) | hang or crash |
 | [A loader got `SIGBUS` from a finished file during an outage of meta](loader-gets-sigbus-in-an-outage-of-meta.md) | hang or crash |
+| [One failed write to a log of 3,000 hosts stopped the whole volume](log-of-thousands-of-hosts-overloads-meta.md) | hang or crash |
 | [A log without pages aborted the server](log-without-pages-aborted-the-server.md) | hang or crash |
 | [One logged write to a damaged page closes the whole of a last copy](logged-write-prevents-a-salvage.md) | hang or crash |
 | [On a busy machine, a queue of 2,000 waiters for a lock all but stopped](long-lock-queue-stops-moving.md) | hang or crash |
@@ -570,6 +572,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A server's death kills a Python job that does not ignore `SIGPIPE`](sigpipe-kills-a-job-when-a-server-dies.md) | hang or crash |
 | [A slow link from a leader to etcd left no leader](slow-link-to-etcd-left-no-leader.md) | hang or crash |
 | [A slow read of a shared file never returned](slow-read-of-shared-file-never-returned.md) | hang or crash |
+| [After a stall of 2 s, every call scanned all write leases, which kept meta stalled](stall-made-every-call-scan-all-write-leases.md) | hang or crash |
 | [A stalled long write held other hosts' appends back without limit](stalled-long-write-holds-appends-back.md) | hang or crash |
 | [One stalled range lease blocked all of a host's recalls](stalled-range-used-up-recall-threads.md) | hang or crash |
 | [A stalled snapshot held up the snapshots of all other trees](stalled-snapshot-held-up-other-trees.md) | hang or crash |
@@ -647,10 +650,12 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A hidden caller's second truncate within a second failed](hidden-caller-cannot-truncate-twice.md) | broken promise |
 | [A shared lock from before an upgrade counts as exclusive](inherited-shared-lock-counts-as-exclusive.md) | broken promise |
 | [After a crash, a snapshot's open file could not be opened again](inherited-view-cannot-be-opened-again.md) | broken promise |
+| [A meta leader that was cut off for five minutes took healthy hosts' leases](isolated-meta-took-healthy-hosts-leases.md) | broken promise |
 | [A joiner that restarted forgot a block that it knew to be lost](joiner-forgot-a-lost-edge-block.md) | broken promise |
 | [A joiner gave up when a write met a slow background copy](joiner-gave-up-for-a-background-copy.md) | broken promise |
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |
 | [The last drop of mapped pages made an upgrade stop all calls for a second](last-drop-stalls-an-upgrade.md) | broken promise |
+| [Leaders handed over for three of 3,240 users](leaders-handed-over-for-three-users.md) | broken promise |
 | [Another host's `ls -l` made a cut-off host's LMDB readers fail](listing-failed-a-cut-off-hosts-lmdb.md) | broken promise |
 | [Before Linux 6.18, a pause ends a job's log although it has lost nothing](log-fails-for-good-on-an-unbuffered-mount.md) | broken promise |
 | [A long append gives `EIO` when release 0.2.0's meta takes over](long-append-fails-at-a-rollback.md) | broken promise |

@@ -34,6 +34,9 @@ use crate::worker;
 
 /// How long an answer waits for proof that this server still leads, before the client is sent elsewhere.
 const VALIDITY_WAIT: Duration = Duration::from_millis(200);
+/// A task that waits this long for a thread is starved. A renewal takes several tasks to reach the inbox, and more if its
+/// client has given up and connects again.
+const STARVED_AFTER: Duration = Duration::from_millis(300);
 /// How often the thread that commits looks after the witnesses, while there is nothing to commit.
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -365,8 +368,12 @@ impl Term {
     /// There are no ticks while the leader may not answer, so that no session expires because the volume has
     /// no leader.
     async fn tick_for_ever(self: &Arc<Self>) {
+        let mut was_starved = false;
         while self.until_it_may_answer().await.is_ok() {
             self.with_volume(|volume| {
+                if was_starved {
+                    volume.record_starvation();
+                }
                 if self.leader.is_outbid() {
                     volume.postpone_expiry(Moment::now());
                 }
@@ -374,7 +381,9 @@ impl Term {
                 volume.learn_abandoned_chains(self.chunks.abandoned_chains());
                 volume.tick(now());
             });
+            let due = Moment::now() + TICK;
             sleep(TICK).await;
+            was_starved = Moment::now() - due >= STARVED_AFTER;
         }
     }
 }

@@ -176,6 +176,8 @@ pub struct Sessions {
     hears_nobody: bool,
     /// When the oldest renewal arrived that this leader has yet to read.
     unread_since: Option<Moment>,
+    /// Since the last tick, this process has been too busy to be sure of receiving renewals.
+    was_starved: bool,
 }
 
 impl Sessions {
@@ -193,6 +195,7 @@ impl Sessions {
             no_expiry_before: now,
             hears_nobody: false,
             unread_since: None,
+            was_starved: false,
         }
     }
 
@@ -437,6 +440,11 @@ impl Volume {
         self.sessions.unread_since = arrived.filter(|_| !Bug::BacklogTakenForSilence.is_on());
     }
 
+    /// Renewals may have waited in their sockets since the last tick, so that time counts as nobody's silence.
+    pub fn record_starvation(&mut self) {
+        self.sessions.was_starved = true;
+    }
+
     /// The moment up to which this leader has read every renewal.
     pub(super) fn heard_until(&self) -> Moment {
         self.sessions.unread_since.map_or(self.now.moment, |arrived| arrived.min(self.now.moment))
@@ -473,9 +481,10 @@ impl Volume {
         }
         self.sessions.tells_of_lost_files = self.may_have_lost_files();
         let (gap, terms) = (now - self.ticked, self.sessions.terms());
+        let is_gap_excused = std::mem::take(&mut self.sessions.was_starved) || gap > MAX_COUNTED_GAP;
         let (mut polls, mut silent) = (Vec::new(), Vec::new());
         for (&client, session) in &mut self.sessions.table {
-            if gap > MAX_COUNTED_GAP {
+            if is_gap_excused {
                 session.last_heard = now.min(session.last_heard + gap);
             }
             session.recalled.retain(|&(inode, names), since| {

@@ -386,3 +386,20 @@ fn all_but_one_of_a_files_writers_die_together() {
         })
     });
 }
+
+#[test]
+fn no_silence_is_counted_while_the_leader_is_starved() {
+    let mut crowd = Crowd::new(3);
+    let mut is_expired_after_a_while = |is_starved: bool| {
+        for _ in 0..30 {
+            crowd.idle.retain(|&host| host == 0);
+            crowd.tick();
+            if is_starved {
+                crowd.volume.record_starvation();
+            }
+            crowd.tick_unheard(Duration::from_millis(900));
+        }
+        crowd.volume.tree.is_expired(client(1))
+    };
+    assert_eq!([true, false].map(&mut is_expired_after_a_while), [false, true]);
+}
