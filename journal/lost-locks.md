@@ -20,6 +20,7 @@ The check is in the client, after each wait for a lease and before each attempt 
 
 A write-back names no process. So the stores to every file that a holder has mapped or open for writing are dropped. The first version took any process that it could not inspect for a holder of all files.
 On a host with one such process, that dropped everybody's stores. Such a process counts only for the files that it opens or faults on.
+A search that ran out of time [did the same](bugs/lost-lock-dropped-everyones-stores.md), so each process now has a budget of its own.
 
 That rule failed a whole database for one sleeping process. A holder that has taken no page fault since the file's pages were dropped has stored nothing, so the file is spared until one does.
 Two finer tests were rejected. The holder's page tables prove nothing, since the kernel clears them before a drop's write-back. And the mount sees no fault on a page that a neighbour has already read.

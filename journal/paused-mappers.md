@@ -8,7 +8,7 @@ A pause needs a fault or a race: loaders and checkpoints on a healthy cluster ha
 
 | Cause | Who pauses | Whom | Until | Bugs |
 |---|---|---|---|---|
-| A page is read in the range of a punch or a copy that has not returned, and the file is open with `O_RDWR` | The serving process (`adapter/discards.rs`) | Those that have it mapped shared | The caller has returned, or the inode lock has changed hands | [A discarded store](bugs/kernel-discards-a-store-after-a-copy-or-a-punch.md), [a repeated copy](bugs/copy-was-made-twice.md), [a torn copy](bugs/copy-into-a-once-mapped-file-tears-chunks.md) |
+| A page is read in the range of a punch or a copy that has not returned, and the file is open with `O_RDWR` | The serving process (`adapter/discards.rs`) | Those whose mapping of it can store | The caller has returned, or the inode lock has changed hands | [A discarded store](bugs/kernel-discards-a-store-after-a-copy-or-a-punch.md), [a repeated copy](bugs/copy-was-made-twice.md), [a torn copy](bugs/copy-into-a-once-mapped-file-tears-chunks.md) |
 | The drop before a lease's end has lasted 0.3 s | The serving process (`overdue_pages.rs`) | Those that have the file mapped or open | The drop has ended | [Large mappings](bugs/large-mapping-outlives-its-lease.md), [no threads](bugs/mapping-stays-stale-without-threads.md) |
 | The serving process is frozen or dead, and the supervisor's drop is late or gives up | The supervisor (`supervisor/watchdog.rs`) | Those that map any file of the mount, or have a mapped file open | One whole drop has succeeded, which may need a successor | [A frozen mount](bugs/mapping-stays-stale-on-a-cut-off-host.md) |
 | The same, and the drop has gone around a modified page | The supervisor | Those that have that file open | The page has been written back | [`sendfile`](bugs/sendfile-takes-a-modified-page-of-a-frozen-mount.md) |

@@ -179,6 +179,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write of over 16 MiB that extends a file can overwrite another host's append](long-write-overwrites-a-later-append.md) | lost data |
 | [A lookup undid a raise of the size, and synced appends and stores were lost](lookup-undid-a-raise.md) | lost data |
 | [One lost write to an index served old data, or aborted the server](lost-index-write-served-old-data.md) | lost data |
+| [A lost lock dropped the stores to a file that its holder could only read](lost-lock-dropped-a-file-that-its-holder-only-read.md) | lost data |
+| [On a busy host, one user's lost lock dropped every user's stores](lost-lock-dropped-everyones-stores.md) | lost data |
 | [A process that had lost its lock could change the files that the lock guarded](lost-lock-file-guards-nothing.md) | lost data |
 | [Lowering a size without the inode lock could raise it unrecorded](lowering-without-the-lock-could-raise-the-size.md) | lost data |
 | [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |

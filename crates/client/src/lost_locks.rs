@@ -6,6 +6,8 @@
 //! - The locked file is changed only under a new lock, by holders and by other processes alike.
 //! - If the lock was exclusive, its holders change no other file, and the stores to the files that they can map are dropped. Such a
 //!   file is spared once its pages have gone, for as long as no holder takes a page fault, without which it can store nothing.
+//! - A process that is too large or too blocked for a quick look is *unknown*. Only the files that its user has opened for writing
+//!   wait for a whole look at it, and only their stores are dropped if that fails too.
 //!
 //! While the session of an exclusive lock has run out, its holders' changes and stores wait, whichever volume they are for.
 //!
@@ -31,7 +33,7 @@ use crate::session::Session;
 use crate::{Client, Error, Handle, Result, interrupt};
 
 /// The thread that has asked for a change.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Caller {
     pub thread: u32,
     pub user: u32,
@@ -46,10 +48,14 @@ pub trait Inspector: Send + Sync {
     /// Whether `thread` belongs to the caller's process.
     fn has_thread(&self, caller: Caller, thread: u32) -> bool;
 
-    /// The files that the caller has mapped, or has open for writing.
+    /// The files that the caller has opened for writing, and still has open or mapped.
     fn files_of(&self, caller: Caller) -> Option<HashSet<InodeId>>;
 
+    /// Takes a quick look at each process.
     fn holders_of(&self, inode: InodeId, handle: Handle) -> Option<Holders>;
+
+    /// Takes a whole look at one that is [unknown](Holders::unknown).
+    fn holder_in(&self, process: Caller, inode: InodeId, handle: Handle) -> Option<Holders>;
 
     /// How many page faults the thread's process has taken, in any memory.
     fn page_faults_of(&self, thread: u32) -> Option<u64>;
@@ -58,10 +64,19 @@ pub trait Inspector: Send + Sync {
 /// The processes that have one handle.
 #[derive(Default)]
 pub struct Holders {
-    /// The files that they have mapped, or have open for writing.
+    /// The files that they have opened for writing, and still have open or mapped.
     pub files: HashSet<InodeId>,
     /// A thread of each, with its [page faults](Inspector::page_faults_of) so far.
     pub page_faults: Vec<(u32, Option<u64>)>,
+    /// The processes that may have it too.
+    pub unknown: Vec<Caller>,
+}
+
+impl Holders {
+    pub fn add(&mut self, more: Self) {
+        self.files.extend(more.files);
+        self.page_faults.extend(more.page_faults);
+    }
 }
 
 /// The open handles that have lost a lock.
@@ -76,7 +91,9 @@ struct LostLock {
     file: Arc<OpenFile>,
     was_exclusive: bool,
     /// As they were when that first mattered, which is before any of their page faults was answered.
-    holders: OnceLock<Holders>,
+    holders: Mutex<Holders>,
+    /// Held during the search that fills in `holders`.
+    has_searched: Mutex<bool>,
     /// Those of their files that have been without pages since then.
     emptied: Mutex<HashSet<InodeId>>,
     /// What they have opened for writing, or read pages of, since the loss.
@@ -94,27 +111,27 @@ impl LostLocks {
     }
 
     fn insert(&self, file: Arc<OpenFile>, was_exclusive: bool, _saved: Option<Saved<SavedLostLock>>) {
-        let (holders, emptied, opened) = Default::default();
+        let (holders, has_searched, emptied, opened) = Default::default();
         self.table.lock().insert(
             file.handle,
-            Arc::new(LostLock { file, was_exclusive, holders, emptied, opened, _saved }),
+            Arc::new(LostLock { file, was_exclusive, holders, has_searched, emptied, opened, _saved }),
         );
     }
 
     /// Call when a file has no pages, and no write-backs.
     pub fn record_emptied(&self, inode: InodeId) {
         for lock in self.exclusive() {
-            if lock.holders.get().is_some_and(|it| it.files.contains(&inode)) {
+            if lock.holders.lock().files.contains(&inode) {
                 lock.emptied.lock().insert(inode);
             }
         }
     }
 
-    fn have_taken_no_page_fault(&self, holders: &Holders) -> bool {
+    fn have_taken_no_page_fault(&self, counts: &[(u32, Option<u64>)]) -> bool {
         let is_unchanged = |&(thread, count): &(u32, Option<u64>)| {
             count.is_some() && count == self.inspector.get().and_then(|it| it.page_faults_of(thread))
         };
-        !holders.page_faults.is_empty() && holders.page_faults.iter().all(is_unchanged)
+        !counts.is_empty() && counts.iter().all(is_unchanged)
     }
 
     fn exclusive(&self) -> Vec<Arc<LostLock>> {
@@ -188,6 +205,11 @@ impl Change {
     fn may_have(&self, file: &OpenFile) -> bool {
         self.handles(file.inode.id).is_none_or(|handles| handles.contains(&file.handle))
     }
+}
+
+/// The user for whom this thread is making a change.
+pub(crate) fn current_user() -> Option<u32> {
+    Change::current().map(|change| change.caller.user)
 }
 
 /// Fails if this thread's caller has lost an exclusive lock. No inode may be locked.
@@ -288,24 +310,69 @@ impl Core {
 
     /// Whether a store to the file may be that of a process that has lost an exclusive lock. A write-back does not tell whose it is.
     /// No inode may be locked.
-    pub fn bars_stores(&self, inode: InodeId) -> bool {
+    pub fn bars_stores(&self, inode: &Inode) -> bool {
         let bars = |lock: &Arc<LostLock>| {
-            let holders = lock.holders.get_or_init(|| self.holders_of(&lock.file));
-            let was_emptied = lock.emptied.lock().contains(&inode);
-            holders.files.contains(&inode)
-                && !(was_emptied && self.lost_locks.have_taken_no_page_fault(holders))
-                || lock.opened.lock().contains(&inode)
+            if !self.search_once(lock) || !self.complete_for(inode, &lock.file, &lock.holders) {
+                return true;
+            }
+            let (holders, was_emptied) = (lock.holders.lock(), lock.emptied.lock().contains(&inode.id));
+            let counts = holders.files.contains(&inode.id).then(|| holders.page_faults.clone());
+            drop(holders);
+            counts.is_some_and(|it| !(was_emptied && self.lost_locks.have_taken_no_page_fault(&it)))
+                || lock.opened.lock().contains(&inode.id)
         };
         // Every lock's holders must be inspected, even if the first lock decides the answer.
         self.lost_locks.exclusive().into_iter().filter(bars).count() > 0
     }
 
-    fn holders_of(&self, file: &OpenFile) -> Holders {
-        let found = self.lost_locks.inspector.get().and_then(|it| it.holders_of(file.inode.id, file.handle));
-        found.unwrap_or_else(|| {
-            let writable = self.handles.list().into_iter().filter(|(_, _, options)| options.write);
-            Holders { files: writable.map(|(_, inode, _)| inode).collect(), ..Holders::default() }
-        })
+    /// Returns false if the processes cannot be listed. The next call then tries again.
+    fn search_once(&self, lock: &LostLock) -> bool {
+        let has_searched = &mut *lock.has_searched.lock();
+        if !*has_searched && let Some(found) = self.holders_of(&lock.file) {
+            let holders = Vec::from_iter(found.page_faults.iter().map(|&(thread, _)| thread));
+            tracing::warn!(
+                inode = %lock.file.inode.id, ?holders, unknown = found.unknown.len(),
+                "an exclusive lock has been lost, so stores to the files that its holders can write are dropped"
+            );
+            (*lock.holders.lock(), *has_searched) = (found, true);
+        }
+        *has_searched
+    }
+
+    fn holders_of(&self, lock: &OpenFile) -> Option<Holders> {
+        self.lost_locks.inspector.get()?.holders_of(lock.inode.id, lock.handle)
+    }
+
+    /// Takes a whole look at each unknown process that could store to `inode`. Returns false if one stays unknown.
+    fn complete_for(&self, inode: &Inode, lock: &OpenFile, holders: &Mutex<Holders>) -> bool {
+        let mut unknown = holders.lock().unknown.clone();
+        if unknown.is_empty() || inode.state.lock().writable_opens == 0 {
+            return true;
+        }
+        let (openers, attributes) =
+            (self.handles.openers_for_writing(inode.id), inode.state.lock().attributes);
+        let may_write = |user| user == 0 || user == attributes.uid || attributes.permissions & 0o022 != 0;
+        let may_have_opened = |user| openers.iter().any(|it| it.map_or(may_write(user), |it| it == user));
+        // A program that has changed its user still has what it had opened.
+        if !lock.opener.is_some_and(may_have_opened) {
+            unknown.retain(|process| may_have_opened(process.user));
+        }
+        let look_at = |process: Caller| {
+            // Another call may have looked meanwhile.
+            if holders.lock().unknown.contains(&process) {
+                let found =
+                    self.lost_locks.inspector.get()?.holder_in(process, lock.inode.id, lock.handle)?;
+                let mut holders = holders.lock();
+                holders.unknown.retain(|&other| other != process);
+                holders.add(found);
+            }
+            Some(())
+        };
+        let failed = unknown.into_iter().find(|&process| look_at(process).is_none());
+        if let Some(Caller { thread, .. }) = failed {
+            tracing::warn!(inode = %inode.id, "process {thread} cannot be inspected, so it counts as a lock's holder");
+        }
+        failed.is_none()
     }
 
     /// Call before stores are applied. Waits while they may be those of a process whose exclusive lock on another volume is in doubt.
@@ -320,12 +387,14 @@ impl Core {
             let is_exclusive = lock.inode.state.lock().locks.is_exclusive_through(lock.handle);
             is_exclusive && {
                 // A holder may have unmapped and closed the file by now.
-                let (holders, inspector) = (self.holders_of(lock), self.lost_locks.inspector.get());
+                let Some(holders) = self.holders_of(lock).map(Mutex::new) else { return true };
+                let is_unknown = !self.complete_for(inode, lock, &holders);
+                let (holders, inspector) = (holders.lock(), self.lost_locks.inspector.get());
                 let has_used = |&(thread, _): &(u32, Option<u64>)| {
                     let caller = Caller { thread, user: 0 };
                     users.iter().any(|&user| inspector.is_none_or(|it| it.has_thread(caller, user)))
                 };
-                holders.files.contains(&inode.id) || holders.page_faults.iter().any(has_used)
+                is_unknown || holders.files.contains(&inode.id) || holders.page_faults.iter().any(has_used)
             }
         };
         for lock in self.handles.all() {

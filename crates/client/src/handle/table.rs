@@ -30,6 +30,8 @@ pub(crate) struct OpenFile {
     pub handle: Handle,
     pub inode: Arc<Inode>,
     pub options: OpenOptions,
+    /// The user who opened it for writing, unless that was before this process began.
+    pub opener: Option<u32>,
     /// The handle reports only the errors that the inode has gained since this snapshot.
     errors_at_open: ErrorCounts,
     /// The same for its appends, once a call through it has reported a [passing](super::errors) failure. A successor reports that again.
@@ -60,6 +62,7 @@ impl OpenFile {
             handle: Handle(saved.number),
             inode,
             options: OpenOptions { write, sync, ..OpenOptions::default() },
+            opener: crate::lost_locks::current_user(),
             errors_at_open,
             errors_at_report: Mutex::default(),
             known_loss: Mutex::default(),
@@ -221,6 +224,12 @@ impl HandleTable {
 
     pub fn all(&self) -> Vec<Arc<OpenFile>> {
         self.open.read().values().cloned().collect()
+    }
+
+    /// The [opener](OpenFile::opener) of each handle that can write `inode`. This visits all handles.
+    pub fn openers_for_writing(&self, inode: InodeId) -> Vec<Option<u32>> {
+        let writes = |file: &&Arc<OpenFile>| file.options.write && file.inode.id == inode;
+        self.open.read().values().filter(writes).map(|file| file.opener).collect()
     }
 
     /// Each open handle, with its inode and its options.

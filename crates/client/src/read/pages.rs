@@ -218,7 +218,7 @@ impl PageLease {
         if self.file.options.write {
             core.note_mappable(inode);
         }
-        core.bars_stores(inode.id);
+        core.bars_stores(inode);
         let state = &mut inode.state.lock();
         let mut awaited = Duration::ZERO;
         if let Some((_, since)) = self.held.take() {

@@ -387,7 +387,7 @@ impl Core {
         };
         let merge = |bytes: &mut [u8]| {
             // Even a page that is unchanged counts. Its store may have repeated the next holder's increment.
-            if self.bars_stores(inode.id) {
+            if self.bars_stores(inode) {
                 return Err("a process that has lost an exclusive lock may have made these stores");
             }
             (0..).zip(run).try_for_each(|(position, write_back)| {

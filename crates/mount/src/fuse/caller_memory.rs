@@ -5,13 +5,14 @@ use std::cell::OnceCell;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
 use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::budgets::Budget;
 use super::caller::{self, SystemCall};
 use super::compat::Width;
 use super::inspections::open_proc;
@@ -190,51 +191,61 @@ impl CallerMemory {
         self.any_mapping(is_wanted).unwrap_or(true)
     }
 
-    /// Offers each line of `/proc/PID/maps`, until one is wanted. `None` if that cannot be done, or the thread has ended and
-    /// shows no line. Each line has a path of any length, so a caller can make the file larger than the host's memory.
-    fn any_mapping(&self, mut is_wanted: impl FnMut(&str) -> bool) -> Option<bool> {
-        let mut maps = BufReader::new(open_proc(self.thread, "maps").ok()?);
+    /// Offers each line of `/proc/PID/maps`, until one is wanted. `None` if that cannot be done.
+    fn any_mapping(&self, is_wanted: impl FnMut(&str) -> bool) -> Option<bool> {
+        self.any_mapping_within(&Budget::unlimited(), is_wanted).ok()
+    }
+
+    /// `ESRCH` means that the thread has ended, and shows no line. Each line has a path of any length, so a caller can make the
+    /// file larger than the host's memory.
+    fn any_mapping_within(
+        &self,
+        budget: &Budget,
+        mut is_wanted: impl FnMut(&str) -> bool,
+    ) -> io::Result<bool> {
+        let mut maps = BufReader::new(open_proc(self.thread, "maps")?);
         let (mut line, mut outcome) = (Vec::new(), None);
-        while outcome != Some(true)
-            && maps.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line).ok()? > 0
-        {
-            if line.pop() != Some(b'\n') {
-                maps.skip_until(b'\n').ok()?;
-            }
+        while outcome != Some(true) && maps.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? > 0 {
+            let skipped = if line.pop() == Some(b'\n') { 0 } else { maps.skip_until(b'\n')? };
+            budget.spend(line.len() + skipped)?;
             outcome = Some(is_wanted(&String::from_utf8_lossy(&line)));
             line.clear();
         }
-        outcome
+        outcome.ok_or(Errno::SRCH.into())
     }
 
-    /// The inodes on this device that the thread has mapped shared.
-    pub fn shared_mappings(&self, device: super::DeviceNumber) -> Option<Vec<u64>> {
-        let (device, mut inodes) = (device.as_in_proc(), Vec::new());
-        self.any_mapping(|line| {
-            inodes.extend(mapping_in(line, &device).map(|(_, inode)| inode));
-            false
-        })?;
-        Some(inodes)
-    }
-
-    /// Whether the thread has a mapping on this device that `is_wanted`, given its inode and whether it is shared. `ESRCH` means that it
-    /// showed no mapping at all.
+    /// Offers the inode of each mapping on this device, until one is wanted.
     pub fn maps_file(
         &self,
         device: super::DeviceNumber,
-        is_wanted: impl Fn(u64, bool) -> bool,
+        budget: &Budget,
+        mut is_wanted: impl FnMut(u64) -> bool,
     ) -> io::Result<bool> {
         let device = device.as_in_proc();
-        let found = self.any_mapping(|line| {
+        self.any_mapping_within(budget, |line| {
             let mut words = line.split(' ');
-            let is_shared = words.nth(1).is_some_and(|rights| rights.ends_with('s'));
-            words.nth(1) == Some(&device)
-                && words
-                    .next()
-                    .and_then(|it| it.parse().ok())
-                    .is_some_and(|inode| is_wanted(inode, is_shared))
-        });
-        found.ok_or_else(|| open_proc(self.thread, "maps").err().unwrap_or(Errno::SRCH.into()))
+            words.nth(3) == Some(&device)
+                && words.next().and_then(|it| it.parse().ok()).is_some_and(&mut is_wanted)
+        })
+    }
+
+    /// The same for the mappings that can store to their file, now or after `mprotect`.
+    pub fn can_store_to_file(
+        &self,
+        device: super::DeviceNumber,
+        budget: &Budget,
+        mut is_wanted: impl FnMut(u64) -> bool,
+    ) -> io::Result<bool> {
+        let device = device.as_in_proc();
+        self.any_mapping_within(budget, |line| {
+            mapping_in(line, &device).is_some_and(|(at, inode)| !self.is_read_only(at) && is_wanted(inode))
+        })
+    }
+
+    /// Whether the mapping's file was opened only for reading. `maps` calls such a mapping shared too.
+    fn is_read_only(&self, Range { start, end }: Range<u64>) -> bool {
+        let link = std::fs::symlink_metadata(format!("/proc/{}/map_files/{start:x}-{end:x}", self.thread));
+        link.is_ok_and(|link| link.mode() & libc::S_IWUSR == 0)
     }
 
     /// The buffers of a call.

@@ -2,6 +2,7 @@
 
 pub mod abi;
 mod block_mount;
+pub mod budgets;
 pub mod caller;
 pub mod caller_memory;
 pub mod compat;

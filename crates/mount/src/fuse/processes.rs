@@ -5,17 +5,19 @@
 
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc::sync_channel;
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, RawDir, StatxFlags, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use zerocopy::IntoBytes;
 
 use super::abi::{FileLock, opcode};
+use super::budgets::{Budget, DESCRIPTOR_BYTES};
 use super::caller_memory::CallerMemory;
 use super::own_calls::{close_descriptors_except, this_thread};
 use super::{DeviceNumber, Request, own_mount};
@@ -36,7 +38,13 @@ pub fn try_is_exiting(thread: u32) -> Option<bool> {
 
 /// Whether this process may not look at the thread's descriptors.
 pub fn is_hidden(thread: u32) -> bool {
-    descriptors_of(thread).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+    descriptors_of(thread, &Budget::unlimited())
+        .is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+}
+
+/// The user as whom the thread opens files, or `None` if it has gone.
+pub fn user_of(thread: u32) -> Option<u32> {
+    status_field(thread, "Uid:")?.split_whitespace().nth(3)?.parse().ok()
 }
 
 /// Whether two threads belong to one process.
@@ -69,8 +77,8 @@ pub(super) fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {
 }
 
 /// The handles of the thread's descriptors for `inode`. Call it only in an [inspection](super::Inspections).
-pub fn handles_of(thread: u32, inode: u64) -> io::Result<Vec<u64>> {
-    let mut descriptors = descriptors_of(thread)?;
+pub fn handles_of(thread: u32, inode: u64, budget: &Budget) -> io::Result<Vec<u64>> {
+    let mut descriptors = descriptors_of(thread, budget)?;
     descriptors.retain(|&(_, other)| other == inode);
     let handles = if descriptors.is_empty() { Vec::new() } else { probe(thread, descriptors)? };
     // An exiting thread shows no descriptors, whichever it had when it made its request.
@@ -81,28 +89,46 @@ pub fn handles_of(thread: u32, inode: u64) -> io::Result<Vec<u64>> {
     }
 }
 
-/// The inodes that the thread has mapped shared, or could map for writing. Call it only in an inspection.
-pub fn mappable_files(thread: u32) -> io::Result<HashSet<u64>> {
+/// The inodes that the thread can store to, or could map for that. Call it only in an inspection.
+pub fn mappable_files(thread: u32, budget: &Budget) -> io::Result<HashSet<u64>> {
     let is_writable = |(descriptor, _): &(u32, u64)| {
         let link = std::fs::symlink_metadata(format!("/proc/{thread}/fd/{descriptor}"));
         link.is_ok_and(|link| link.mode() & libc::S_IWUSR != 0)
     };
     // A file that is mapped and closed meanwhile shows in one of the two, in this order.
     let mut files =
-        HashSet::from_iter(descriptors_of(thread)?.into_iter().filter(is_writable).map(|it| it.1));
-    files.extend(CallerMemory::new(thread).shared_mappings(own_mount::number()?).ok_or(ErrorKind::NotFound)?);
+        HashSet::from_iter(descriptors_of(thread, budget)?.into_iter().filter(is_writable).map(|it| it.1));
+    CallerMemory::new(thread).can_store_to_file(own_mount::number()?, budget, |inode| {
+        files.insert(inode);
+        false
+    })?;
     Ok(files)
 }
 
 /// Each of the thread's descriptors on this mount, with its inode.
-fn descriptors_of(thread: u32) -> io::Result<Vec<(u32, u64)>> {
-    descriptors_on(thread, own_mount::number()?)
+fn descriptors_of(thread: u32, budget: &Budget) -> io::Result<Vec<(u32, u64)>> {
+    descriptors_on(thread, own_mount::number()?, budget)
 }
 
 /// The same for the mount on `device`.
-pub(super) fn descriptors_on(thread: u32, device: DeviceNumber) -> io::Result<Vec<(u32, u64)>> {
-    let mut found = Vec::new();
-    for descriptor in numbers_in(&format!("/proc/{thread}/fd"))? {
+pub(super) fn descriptors_on(
+    thread: u32,
+    device: DeviceNumber,
+    budget: &Budget,
+) -> io::Result<Vec<(u32, u64)>> {
+    let directory = super::open_proc(thread, "fd")?;
+    // Since Linux 6.2 this is the number of descriptors, so a look that cannot end does not begin.
+    let paid = directory.metadata()?.len() as usize;
+    budget.spend(paid * DESCRIPTOR_BYTES)?;
+    // The kernel does work for each name that fits.
+    let mut names = [MaybeUninit::uninit(); 2048];
+    let (mut entries, mut count, mut found) = (RawDir::new(&directory, &mut names), 0, Vec::new());
+    while let Some(entry) = entries.next() {
+        let Some(descriptor) = entry?.file_name().to_str().ok().and_then(|it| it.parse().ok()) else {
+            continue;
+        };
+        count += 1;
+        budget.spend(if count > paid { DESCRIPTOR_BYTES } else { 0 })?;
         let inode = inode_at(&format!("/proc/{thread}/fd/{descriptor}"), device)?;
         found.extend(inode.map(|inode| (descriptor, inode)));
     }

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{POLL_INTERVAL, THREADS};
+use crate::fuse::budgets::Budget;
 use crate::fuse::caller::is_runnable;
 use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::own_calls::this_thread;
@@ -33,7 +34,7 @@ pub enum Users {
     Readers(HashSet<u64>),
     /// The processes that have one of these inodes open.
     Holders(HashSet<u64>),
-    /// The processes that have a shared mapping of this inode. An `mmap` that begins later drops the pages first.
+    /// The processes that have a mapping which can store to this inode. An `mmap` that begins later drops the pages first.
     Writers(u64),
     /// The processes that map any file, or have one of these inodes open.
     AllMappers(HashSet<u64>),
@@ -143,7 +144,9 @@ impl Shared {
 
     /// A file that is mapped and closed meanwhile shows in one of the two looks, in this order.
     fn is_using(&self, thread: u32) -> io::Result<bool> {
-        let mut open = processes::descriptors_on(thread, self.device)?.into_iter().map(|(_, inode)| inode);
+        let budget = &Budget::unlimited();
+        let mut open =
+            processes::descriptors_on(thread, self.device, budget)?.into_iter().map(|(_, inode)| inode);
         match &self.users {
             Users::Holders(inodes) => return Ok(open.any(|it| inodes.contains(&it))),
             Users::Readers(inodes) | Users::AllMappers(inodes) if open.any(|it| inodes.contains(&it)) => {
@@ -155,13 +158,13 @@ impl Shared {
             }
             _ => {}
         }
-        let is_mapped = |inode, is_shared| match &self.users {
-            Users::Readers(inodes) => inodes.contains(&inode),
-            Users::Writers(wanted) => inode == *wanted && is_shared,
-            Users::AllMappers(_) => true,
-            Users::Holders(_) => false,
-        };
-        CallerMemory::new(thread).maps_file(self.device, is_mapped)
+        let memory = CallerMemory::new(thread);
+        match &self.users {
+            Users::Readers(inodes) => memory.maps_file(self.device, budget, |it| inodes.contains(&it)),
+            Users::Writers(wanted) => memory.can_store_to_file(self.device, budget, |it| it == *wanted),
+            Users::AllMappers(_) => memory.maps_file(self.device, budget, |_| true),
+            Users::Holders(_) => Ok(false),
+        }
     }
 }
 
