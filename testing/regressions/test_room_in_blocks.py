@@ -1,9 +1,11 @@
 """A write that returns has its room, in the drives' blocks and in its file's layout."""
 
 import errno
+import itertools
 import os
 
-from harness import CHUNK, KIB, MIB, PAGE, Lab, attempt, expect, read_file, wait_until, write_file
+import pytest
+from harness import CHUNK, KIB, MIB, PAGE, Lab, attempt, expect, in_thread, read_file, wait_until, write_file
 from harness.wire import Session, record
 from test_full_cluster import expect_clean_close, free_bytes, leave_free, stream, until_refused
 from test_hostile_clients import COMMIT, CREATE, LEAVE, connect_to_meta
@@ -11,15 +13,16 @@ from test_hostile_clients import COMMIT, CREATE, LEAVE, connect_to_meta
 ROOT, RELEASE, MAX_RUNS = 1, 2, 500_000
 
 
-def up_on_a_small_drive(lab: Lab) -> None:
-    (place := lab.data("storage-0")).mkdir(parents=True)
-    lab.run("mount", "-t", "tmpfs", "-o", "size=300m", "drive", place)
-    lab.up("--drive-gib=1", servers=1, cache_mib=0)
+def up_on_small_drives(lab: Lab, servers: int, mib: int) -> None:
+    for number in range(servers):
+        (place := lab.data(f"storage-{number}")).mkdir(parents=True)
+        lab.run("mount", "-t", "tmpfs", "-o", f"size={mib}m", "drive", place)
+    lab.up("--drive-gib=1", servers=servers, cache_mib=0)
     wait_until(lambda: free_bytes(lab), "the free space is known")
 
 
 def test_a_full_cluster_drops_no_append_to_a_sparse_file(lab: Lab) -> None:
-    up_on_a_small_drive(lab)
+    up_on_small_drives(lab, 1, 300)
     paths, data = [lab.path(0, f"sparse-{number}") for number in range(24)], b"a" * 3 * MIB
     for path in paths:
         write_file(path, b"x", 2 * CHUNK)
@@ -38,7 +41,7 @@ def test_a_nearly_full_cluster_drops_no_write_that_is_smaller_than_a_block(lab: 
     def offset(number: int) -> int:
         return number % chunks * CHUNK + (number // chunks + 1) * 128 * KIB - PAGE
 
-    up_on_a_small_drive(lab)
+    up_on_small_drives(lab, 1, 300)
     file, chunks, data = os.open(lab.path(0, "image"), os.O_RDWR | os.O_CREAT), 3000, b"w" * PAGE
     for index in range(chunks):
         os.pwrite(file, b"synced", index * CHUNK)
@@ -76,3 +79,41 @@ def test_a_full_layout_refuses_a_write_and_drops_none(lab: Lab) -> None:
     expect_clean_close(file)
     found = [read_file(lab.path(1, "file"), offset, 1) for offset in accepted]
     expect(accepted and found == [b"x"] * len(accepted), f"the accepted writes read as {found}")
+
+
+def test_a_preallocation_whose_room_a_drain_has_taken_drops_no_write(lab: Lab) -> None:
+    up_on_small_drives(lab, 4, 300)
+    file, mib = os.open(lab.path(0, "checkpoint"), os.O_WRONLY | os.O_CREAT), free_bytes(lab) // MIB - 16
+    wait_until(lambda: attempt(os.posix_fallocate, file, 0, mib * MIB) is None, "the room is set aside")
+    lab.admin("drain", "storage-3", "--wait")
+    wait_until(lambda: free_bytes(lab) == 0, "the drained server's space is gone")
+    count = until_refused(lambda number: os.write(file, b"w" * MIB))
+    expect_clean_close(file)
+    kept = read_file(lab.path(1, "checkpoint")).count(b"w")
+    expect(0 < kept == count * MIB, f"{count} MiB were accepted, and the file has {kept / MIB}")
+
+
+@pytest.mark.skip_silent_witnesses
+def test_a_write_waits_for_a_chain_that_is_down_if_the_others_are_full(lab: Lab) -> None:
+    def save_until_refused() -> None:
+        for number in itertools.count():
+            file = os.open(lab.path(0, f"shard-{number}"), os.O_WRONLY | os.O_CREAT)
+            outcomes = [attempt(os.write, file, b"s" * CHUNK, seconds=150) for _ in range(4)]
+            closes = [attempt(call, file, seconds=150) for call in (os.fsync, os.close)]
+            expect(closes == [None, None], f"accepted writes were dropped: fsync and close give {closes}")
+            saved.append(number)
+            if outcomes != [CHUNK] * 4:
+                return
+
+    def has_stalled() -> bool:
+        count = len(saved)
+        return job.has_ended(14) or len(saved) == count
+
+    up_on_small_drives(lab, 6, 250)
+    write_file(lab.path(0, "probe"), b"x")
+    down, saved = lab.members("probe"), []
+    lab.kill(*down)
+    job = in_thread(save_until_refused)
+    wait_until(has_stalled, "the drives that are up are full", 120)
+    lab.each("start", *down)
+    job.result(150)

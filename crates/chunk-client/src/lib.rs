@@ -213,6 +213,11 @@ impl ChunkClient {
         placement::choose(&self.0, count, excluded)
     }
 
+    /// Whether some chain that may have room is down or silent. The manager counts that room as free.
+    pub fn has_chain_out_of_reach(&self) -> bool {
+        placement::has_chain_out_of_reach(&self.0)
+    }
+
     /// A better chain for a new chunk, if this client's writes are piling up on one of the servers of `chain`.
     pub fn around_backlog(&self, chain: ChainId) -> Option<ChainId> {
         placement::around_backlog(&self.0, chain)

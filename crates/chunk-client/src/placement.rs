@@ -52,6 +52,16 @@ pub fn has_better_alternative(shared: &Shared, id: ChainId) -> bool {
     best.is_some_and(|best| rate(id).is_none_or(|own| best < own))
 }
 
+/// Whether some chain that may have room takes no write from this client for now.
+pub fn has_chain_out_of_reach(shared: &Shared) -> bool {
+    let (total, now) = (shared.table.view().chain_count(), Instant::now());
+    let mut chains = (0..total).filter_map(|id| shared.table.chain(ChainId(id)));
+    chains.any(|chain| {
+        rating(shared, &chain, now).is_none_or(|it| it == Rating::Silent)
+            && !shared.load.lock().is_full(chain.id, now)
+    })
+}
+
 pub fn choose(shared: &Shared, count: usize, excluded: &[ChainId]) -> Vec<ChainId> {
     let min_sample = if count == 1 && excluded.is_empty() { QUICK_SAMPLE } else { MIN_SAMPLE };
     let sample = count.saturating_mul(SAMPLE_FOR_EACH_CHAIN).max(min_sample);

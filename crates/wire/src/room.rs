@@ -62,4 +62,6 @@ pub struct Room {
     /// Whether any volume has said [`RoomClaim::is_filling_preallocations`].
     #[serde(default)]
     pub is_filling_preallocations: bool,
+    /// How much of the volume's preallocations the drives can take. A repair or a drain can leave less than was set aside.
+    pub storable_bytes: Option<u64>,
 }

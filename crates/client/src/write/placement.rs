@@ -52,7 +52,8 @@ pub(super) struct NewChunk<'a> {
 }
 
 impl NewChunk<'_> {
-    /// Stalls for as long as no chain takes writes, unless the chunk is leaving a full chain.
+    /// Stalls for as long as no chain takes writes, unless the chunk is leaving a full chain. It also stalls while the chains
+    /// that are up are full, and others are down.
     pub(super) fn place(&self, io: &ChunkIo, hedging: &Mutex<Hedging>) -> Result<Placed> {
         let (mut earlier, mut full_since, mut full_rounds) = (None, None, 0);
         let index = self.chunk.index;
@@ -84,6 +85,10 @@ impl NewChunk<'_> {
                 {
                     full_rounds += 1;
                     thread::sleep(PAUSE_WHEN_FULL)
+                }
+                // The room that the chunk was promised may be there.
+                Some(error) if error.is_refusal(&Refusal::NoSpace) && io.chunks.has_chain_out_of_reach() => {
+                    (full_since, full_rounds) = (None, 0)
                 }
                 Some(error) => return Err(error),
                 None => {}

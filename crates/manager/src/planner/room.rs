@@ -129,6 +129,7 @@ impl Planner {
                 .claims
                 .sum_if_silent(false, now, |it| it.is_filling_preallocations.into())
                 > 0,
+            storable_bytes: Some(free.saturating_sub(inner_margin).saturating_sub(promised_by_others)),
             available_bytes,
             age_ms: age.as_millis() as u32,
             withheld_bytes: unallocated.saturating_sub(promised_by_others) - available_bytes,

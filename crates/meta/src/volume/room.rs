@@ -6,7 +6,7 @@
 //!
 //! Invariants:
 //! - Nothing is promised that would take held and spent room above the [limit](catena_wire::room) from the manager, except
-//!   from the margin, or to a preallocated file.
+//!   from the margin, or to a preallocated file for which the drives still have space.
 //! - A write that finds no room is refused before it has changed anything.
 //! - The manager withholds room for as long as an owner may have buffered writes under an earlier leader's promise.
 //! - What owners get in advance beyond an eighth of their file comes from the upper half of the limit.
@@ -288,7 +288,12 @@ impl Volume {
         let contested = room.contested_margin_bytes.min(margin(room));
         let preallocated =
             self.quota_ledger.preallocated_to(inode).saturating_sub(ledger.owner(inode).used_bytes);
-        if bytes <= limit.saturating_sub(contested).saturating_sub(ledger.promised_bytes()).max(preallocated)
+        let storable = room.storable_bytes.map_or(u64::MAX, |it| it.saturating_sub(ledger.promised_bytes()));
+        if bytes
+            <= limit
+                .saturating_sub(contested)
+                .saturating_sub(ledger.promised_bytes())
+                .max(preallocated.min(storable))
         {
             return Ok(());
         }
