@@ -2,7 +2,8 @@
 
 import fcntl
 import os
-from multiprocessing import Barrier
+import time
+from multiprocessing import Barrier, Event
 
 import pytest
 from harness import Lab, attempt, expect, in_process, write_file
@@ -31,3 +32,30 @@ def test_a_job_that_loses_a_shared_lock_after_an_upgrade_can_write_other_files(l
     steps.wait()
     outcome = job.result(60)
     expect(outcome is None, f"writing another file gives {outcome!r}")
+
+
+def test_a_lock_that_a_close_has_freed_is_not_refused_during_a_remount(lab: Lab) -> None:
+    def take_turns(name: str) -> list[float]:
+        """Returns how long each refused attempt took."""
+        write_file(lab.path(1, name), b"")
+        theirs, refusals = os.open(lab.path(1, name), os.O_RDWR), []
+        while not is_done.is_set():
+            fcntl.flock(ours := os.open(lab.path(0, name), os.O_RDWR), fcntl.LOCK_EX)
+            os.close(ours)
+            began = time.monotonic()
+            try:
+                fcntl.flock(theirs, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                refusals.append(time.monotonic() - began)
+            fcntl.flock(theirs, fcntl.LOCK_UN)
+        return refusals
+
+    lab.up()
+    is_done = Event()
+    jobs = [in_process(take_turns, f"lock-{number}") for number in range(4)]
+    for _ in range(20):
+        lab.catena("remount", lab.path(0))
+    is_done.set()
+    # Meta gives up on a holder that has not answered for 2 s, which is another bug.
+    prompt = [seconds for job in jobs for seconds in job.result(60) if seconds < 1.9]
+    expect(not prompt, f"{len(prompt)} attempts were refused at once")

@@ -174,7 +174,7 @@ pub(crate) struct Core {
     /// The files whose write-backs an unlock must look at, even if their handles have gone. Locked after an inode's state.
     pub written_back: catena_os::Mutex<catena_os::collections::HashMap<InodeId, std::sync::Weak<Inode>>>,
     /// See [`Client::on_awaited_releases`].
-    pub await_releases: OnceLock<Box<dyn Fn(InodeId) + Send + Sync>>,
+    pub await_releases: OnceLock<Box<dyn Fn(InodeId) -> bool + Send + Sync>>,
     /// See [`Client::end_stores`].
     pub refuses_pages: AtomicBool,
     /// See [`Client::on_new_size`].

@@ -169,8 +169,9 @@ impl Client {
     }
 
     /// For a caller that hears of a file's last close only after `close` has returned. Before a lock is said to be still
-    /// held, `await_releases` is called. It must return once every such close of the file has been announced.
-    pub fn on_awaited_releases(&self, await_releases: impl Fn(InodeId) + Send + Sync + 'static) {
+    /// held, `await_releases` is called. It returns true once every such close of the file has been announced, or false if
+    /// it cannot wait for that now.
+    pub fn on_awaited_releases(&self, await_releases: impl Fn(InodeId) -> bool + Send + Sync + 'static) {
         self.core.await_releases.get_or_init(|| Box::new(await_releases));
     }
 
@@ -207,7 +208,11 @@ impl Core {
         let asked = Moment::now();
         let mut state = inode.state.lock();
         inode.wait_while(&mut state, |state| state.locks.awaits_release(asked, Moment::now()))?;
-        self.await_releases(&mut state);
+        // During a handover nobody receives the closes. If it succeeds, meta asks the successor.
+        while !self.await_releases(&mut state) {
+            self.check_running()?;
+            Guard::unlocked(&mut state, || thread::sleep(Duration::from_millis(5)));
+        }
         let unlocking = state.locks.unlocking.clone();
         inode
             .wait_while(&mut state, |state| unlocking.iter().any(|it| state.locks.unlocking.contains(it)))?;
@@ -216,12 +221,15 @@ impl Core {
     }
 
     /// Waits until the unlocks have begun for every last close that the kernel has queued. That takes only local steps.
-    pub fn await_releases(&self, state: &mut Guard<'_>) {
+    /// Returns false if the mount is not receiving requests, so that some may have been missed.
+    pub fn await_releases(&self, state: &mut Guard<'_>) -> bool {
         let inode = state.id;
-        Guard::unlocked(state, || self.await_releases.get().inspect(|await_releases| await_releases(inode)));
+        let is_complete =
+            Guard::unlocked(state, || self.await_releases.get().map_or(!self.is_mount, |wait| wait(inode)));
         while state.locks.is_releasing() && !self.is_stopping.load(SeqCst) {
             Guard::unlocked(state, || thread::sleep(Duration::from_millis(1)));
         }
+        is_complete
     }
 
     /// The handles through which the lock's owner holds locks, on any file.

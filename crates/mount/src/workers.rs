@@ -122,7 +122,7 @@ impl Workers {
         if !is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK) {
             let asked = workers.clone();
             workers.adapter.client.on_early_ends_of_write_backs(move |inode| {
-                asked.adapter.await_write_backs(inode, || asked.await_releases(inode))
+                asked.adapter.await_write_backs(inode, || _ = asked.await_releases(inode))
             });
         }
         let asked = workers.clone();
@@ -310,9 +310,15 @@ impl Workers {
 
     /// Returns once the client has been told of every `RELEASE` of the file that the kernel has queued. It gives up during a
     /// handover, or if all threads are in use: nothing is then received until calls end that may be waiting for this.
-    fn await_releases(&self, inode: InodeId) {
-        self.adapter.await_queue(inode, || self.gate.is_open() && self.counts.lock().receivers > 0);
+    /// Returns false if it has given up.
+    fn await_releases(&self, inode: InodeId) -> bool {
+        let is_complete = std::cell::Cell::new(true);
+        self.adapter.await_queue(inode, || {
+            is_complete.set(self.gate.is_open() && self.counts.lock().receivers > 0);
+            is_complete.get()
+        });
         self.gate.await_receivers();
+        is_complete.get()
     }
 
     /// Serves a suspended request again each time that a handover is called off.
@@ -452,7 +458,7 @@ impl Workers {
                 &request,
                 call,
                 || self.gate.await_receivers(),
-                |inode| self.await_releases(inode),
+                |inode| _ = self.await_releases(inode),
             )?;
             if call.must_not_wait {
                 request.header.opcode = opcode::SETLK;
