@@ -5,8 +5,10 @@ import resource
 import signal
 from pathlib import Path
 
+import pytest
 from harness import MIB, AsyncIo, Lab, attempt, expect, in_process, read_file, wait_until, write_file
 from harness.calls import Killed
+from harness.lab import is_stopped
 
 
 def test_a_signal_that_dumps_core_ends_a_call_that_waits_for_the_cluster(lab: Lab) -> None:
@@ -30,6 +32,38 @@ def test_a_signal_that_dumps_core_ends_a_call_that_waits_for_the_cluster(lab: La
         expect(outcome == Killed(number), f"20 s after {number.name} the reader gives {outcome!r}")
     lab.signal(signal.SIGCONT, "meta-0")
     expect((outcome := caught.outcome(60)) == b"data", f"a reader that catches the signal gives {outcome!r}")
+
+
+def test_a_fatal_signal_ends_a_wait_although_another_signal_is_pending(lab: Lab) -> None:
+    def read() -> bytes:
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        return read_file(lab.path(0, "file"))
+
+    lab.up()
+    write_file(lab.path(1, "file"), b"data")
+    lab.signal(signal.SIGSTOP, "meta-0")
+    (reader := in_process(read).settle(0.2)).kill(signal.SIGUSR1)
+    assert not reader.has_ended(1)
+    reader.kill(signal.SIGTERM)
+    outcome = reader.outcome(20)
+    expect(outcome == Killed(signal.SIGTERM), f"20 s after SIGTERM the reader gives {outcome!r}")
+
+
+def test_a_core_file_is_whole_although_another_signal_is_pending(lab: Lab) -> None:
+    def size_of_core_in(directory: Path) -> int:
+        directory.mkdir()
+        job = lab.spawn("bash", "-c", "ulimit -c unlimited && kill -STOP $$", directory=directory)
+        wait_until(lambda: is_stopped(job.pid), "the job has stopped")
+        for number in signal.SIGABRT, signal.SIGTERM, signal.SIGCONT:
+            os.kill(job.pid, number)
+        assert job.has_ended(60)
+        return sum(file.stat().st_size for file in directory.iterdir())
+
+    lab.up()
+    if not (local := size_of_core_in(lab.scratch / "local")):
+        pytest.skip("this machine writes no core files in the working directory")
+    mounted = size_of_core_in(lab.path(0, "run"))
+    expect(mounted > local // 2, f"the core file has {mounted} bytes, and {local} on a local disk")
 
 
 def test_a_kernel_whose_functions_have_other_names_is_reported_and_served(lab: Lab) -> None:

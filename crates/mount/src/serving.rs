@@ -22,7 +22,7 @@ use parking_lot::RwLockWriteGuard;
 use crate::adapter::Adapter;
 use crate::buffering::Buffering;
 use crate::calls::Calls;
-use crate::fuse::core_signals::CORE_SIGNALS;
+use crate::fuse::fatal_signals::CORE_SIGNALS;
 use crate::fuse::own_mount::{self, OwnMount};
 use crate::fuse::paused::{Pause, Users};
 use crate::fuse::sync_block::SyncBlock;

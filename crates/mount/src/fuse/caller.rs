@@ -18,7 +18,7 @@ use super::abi::InHeader;
 use super::caller_memory::{CallerWrite, Source, Submission};
 use super::compat::{RawCall, Width};
 use super::computation::{Computation, USER_TICKS};
-use super::core_signals::shows_core_signal;
+use super::fatal_signals::shows_fatal_signal;
 use super::inspections::open_proc;
 use super::kernel_functions;
 use super::thread_state::{ProcessorUse, ThreadState};
@@ -36,10 +36,10 @@ const FLAGS: usize = 6;
 /// About 7 ms of pauses.
 const BRIEF_POLLS: usize = 20;
 
-/// The kernel turns a fatal signal into a pending SIGKILL on each thread, unless it dumps core.
+/// Whether a signal will end the thread as soon as its call returns.
 pub fn is_dying(thread: u32) -> bool {
     let status = read_whole(thread, "status").unwrap_or_default();
-    shows_sigkill(&status) || shows_core_signal(&status)
+    shows_sigkill(&status) || shows_fatal_signal(&status)
 }
 
 pub(super) fn shows_sigkill(status: &str) -> bool {
@@ -102,9 +102,10 @@ pub(super) fn is_kernel_thread(thread: u32) -> bool {
     stat_field(thread, FLAGS).is_some_and(|flags| flags & libc::PF_KTHREAD as u64 != 0)
 }
 
-/// Whether the thread has acted on a fatal signal.
+/// Whether the thread has acted on a fatal signal, and is not the one that writes the core file.
 pub(super) fn has_taken_fatal_signal(thread: u32) -> bool {
-    stat_field(thread, FLAGS).is_some_and(|flags| flags & libc::PF_SIGNALED as u64 != 0)
+    let [signalled, dumps] = [libc::PF_SIGNALED, libc::PF_DUMPCORE].map(|flag| flag as u64);
+    stat_field(thread, FLAGS).is_some_and(|flags| flags & (signalled | dumps) == signalled)
 }
 
 /// Whether the thread is seen to have left its program, through `execve` or `exit`. No thread can make this wait.
