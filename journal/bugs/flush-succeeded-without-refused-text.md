@@ -10,10 +10,12 @@ After `gc.freeze`, Ctrl-C in a `flush` dropped lines in the same silence.
 **Cause.** A text file or a codec forgets the bytes of a write that fails. The package took a refusal to be harmless, since the program had seen an error, although the bytes were from earlier calls.
 For other failures it asked the collector whether the file had a wrapper, and the collector hides frozen objects.
 
-**Fix.** Under a text file, up to 16 MiB that was refused for want of room is kept, and written first by the next `write`, `flush`, `fsync` or `close`. Any other failed write under a wrapper fails every later `fsync` and `close`.
+**Fix.** The package's own text file says whose bytes it is passing on. What its `flush` could not store for want of room is kept, and written first by the next `write`, `flush`, `fsync` or `close`.
+A refusal of nothing but the running `write`'s text is harmless. Any other failed write under a wrapper fails every later `fsync` and `close`.
 A file that is frozen is looked for with the collector thawed, which is then frozen again.
 
 **Options that lost.** Counting every refused write as a gap needs no search, but then a program that writes bytes directly, and has handled `ENOSPC`, gets an error from `close`.
+The first fix kept all that any text file passed on. An outside test then repeated a refused `write` three times, and found its record four times in the file.
 Keeping a codec's bytes is unsafe: gzip skips its checksum for a write that raises.
 
 **Left.** A codec that the program itself puts around the file, and that is no `io.IOBase`, is not found. The program gets that write's error, and no later one.

@@ -30,7 +30,7 @@ from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, cast
 
 from ._native import bind_write
 from ._process import PerProcess, native
-from ._wrappers import BUFFERS, wrappers_of
+from ._wrappers import ACCEPTED, BUFFERS, OFFERED, UNKNOWN, Text, wrappers_of
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -371,19 +371,20 @@ class File(io.BufferedIOBase):
         """For the native `write`, which has counted a gap.
 
         A text file or a codec forgets the bytes that it passes on, although its own earlier writes have
-        returned. Refused text is kept. A codec's state is wrong after any error, so its gap stays.
+        returned. Such text is kept if it has no room. A codec's state is wrong after any error.
         """
         refusal = error.errno if isinstance(error, OSError) and error.filename == self.name else None
         is_harmless = is_misuse(self, error, data)
         if not is_harmless and (wrappers := wrappers_of(self, through_buffers=refusal is None)):
             if refusal is None or refusal not in _NO_ROOM:
                 return
-            self._gap_errno = refusal
-            is_text = all(issubclass(type(each), io.TextIOWrapper) for each in wrappers)
-            if not (is_text and type(data) is bytes and len(self._kept) + len(data) <= _MAX_KEPT_BYTES):
-                return
-            with self._handles.here().lock:
-                self._kept += data
+            passes = wrappers[0].passes if type(wrappers[0]) is Text and len(wrappers) == 1 else UNKNOWN
+            if passes != OFFERED:
+                self._gap_errno = refusal
+                if passes != ACCEPTED or type(data) is not bytes or len(self._kept) > _MAX_KEPT_BYTES:
+                    return
+                with self._handles.here().lock:
+                    self._kept += data
         self._gaps.pop()
 
     def _write_kept(self) -> None:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import errno
 import functools
-import io
 import os
 import posixpath
 import shutil
@@ -29,6 +28,7 @@ from ._cacheable import CacheableFile
 from ._client import Client, Path, plain
 from ._file import MARGIN_BYTES, File
 from ._transaction import Compressed, Draft, Transaction, hidden_beside, is_hidden
+from ._wrappers import Text
 
 _COPY_BYTES = 16 << 20
 _SETTINGS = ("encrypt_bulk", "write_behind_mib", "read_ahead_mib", "cache_mib", "wait_seconds", "read_proxy")
@@ -544,7 +544,7 @@ class CatenaFileSystem(AbstractFileSystem):
                 layers.insert(0, Compressed(file, compr[compression](file, mode=binary[0])))
             if "b" not in mode:
                 text = {name: options[name] for name in ("encoding", "errors", "newline") if name in options}
-                layers.insert(0, io.TextIOWrapper(layers[0], **text))
+                layers.insert(0, Text(layers[0], **text))
             if isinstance(file, Draft):
                 file.wrappers = layers[:-1]
                 (transaction or self.transaction).add(file)

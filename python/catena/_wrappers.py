@@ -4,8 +4,46 @@ from __future__ import annotations
 
 import gc
 import io
+from builtins import OSError, len  # noqa: UP029
+from io import TextIOWrapper
 
 BUFFERS = (io.BufferedWriter, io.BufferedRandom)
+
+#: What a text file is passing on: text whose `write` has returned, that of the running `write`, or either.
+ACCEPTED, OFFERED, UNKNOWN = range(3)
+# A text file passes this much on at once.
+_CHUNK_BYTES = 8192
+
+
+class Text(TextIOWrapper):
+    """Says whose bytes it is passing on. The program may repeat a `write` that raises, but no earlier one."""
+
+    passes = UNKNOWN
+    _passes_next = OFFERED
+
+    def write(self, text: str) -> int:
+        self.passes, self._passes_next = self._passes_next, UNKNOWN
+        try:
+            count = TextIOWrapper.write(self, text)
+        except OSError:
+            self._passes_next = OFFERED
+            raise
+        finally:
+            self.passes = UNKNOWN
+        if len(text) > _CHUNK_BYTES:
+            self._passes_next = OFFERED
+        return count
+
+    def flush(self) -> None:
+        self.passes = ACCEPTED
+        try:
+            TextIOWrapper.flush(self)
+        except OSError:
+            self._passes_next = OFFERED
+            raise
+        finally:
+            self.passes = UNKNOWN
+        self._passes_next = OFFERED
 
 
 def wrappers_of(stream: object, *, through_buffers: bool) -> list[object]:

@@ -35,13 +35,11 @@ def write_until_refused(files: Any, text: IO[str]) -> list[str]:
 
 
 @pytest.mark.parametrize("ending", ["flush", "write", "close"])
-@pytest.mark.parametrize("opened", ["w", "a", "by the program, and frozen"])
+@pytest.mark.parametrize("opened", ["w", "a", "frozen"])
 def test_text_that_was_refused_is_stored_once_there_is_room(lab: Lab, opened: str, ending: str) -> None:
     files = up_with_a_quota(lab)
-    if len(opened) == 1:
-        text = files.open("/manifest", opened)
-    else:
-        text = io.TextIOWrapper(files.open("/manifest", "wb"))
+    text = files.open("/manifest", "a" if opened == "a" else "w")
+    if opened == "frozen":
         gc.freeze()
     lines = write_until_refused(files, text)
     refusal = attempt(text.flush)
@@ -58,6 +56,25 @@ def test_text_that_was_refused_is_stored_once_there_is_room(lab: Lab, opened: st
     expect(found == lines, f"the file has {len(found)} of {len(lines)} lines")
 
 
+@pytest.mark.parametrize("earlier", ["flushed", "long", "pending"])
+def test_a_write_that_is_repeated_after_a_refusal_is_stored_once(lab: Lab, earlier: str) -> None:
+    files, record = up_with_a_quota(lab), "r" * 6 * MIB + "\n"
+    text, first = files.open("/rows", "a"), "f" * (20_000 if earlier == "long" else 10) + "\n"
+    files.pipe_file("/old", bytes(12 * MIB))
+    text.write(first)
+    if earlier == "flushed":
+        text.flush()
+    for _ in range(3):
+        with pytest.raises(OSError, match="quota"):
+            text.write(record)
+    files.rm("/old")
+    wait_until(lambda: attempt(text.write, record) == len(record), "there is room")
+    outcome, found = attempt(text.close), read_file(lab.path(0, "rows")).decode()
+    expect(found == first + record, f"the file has {found.count('r') // (6 * MIB)} records")
+    # Behind pending text, the package cannot tell whose bytes were refused.
+    expect(outcome is None or earlier == "pending", f"close gives {outcome!r}")
+
+
 def test_close_reports_text_for_which_there_is_still_no_room(lab: Lab) -> None:
     files = up_with_a_quota(lab)
     lines = write_until_refused(files, text := files.open("/manifest", "w"))
@@ -67,10 +84,12 @@ def test_close_reports_text_for_which_there_is_still_no_room(lab: Lab) -> None:
     expect(found == lines[:-50], f"the file has {len(found)} of the {len(lines) - 50} flushed lines")
 
 
-@pytest.mark.parametrize("codec", ["the package's", "the program's"])
-def test_close_fails_once_a_codecs_bytes_have_been_refused(lab: Lab, codec: str) -> None:
+@pytest.mark.parametrize("wrapper", ["the package's codec", "the program's codec", "the program's text file"])
+def test_close_fails_once_another_wrappers_bytes_have_been_refused(lab: Lab, wrapper: str) -> None:
     files = up_with_a_quota(lab)
-    if codec == "the package's":
+    if wrapper == "the program's text file":
+        layers = [io.TextIOWrapper(files.open("/manifest", "wb"))]
+    elif wrapper == "the package's codec":
         layers = [files.open("/manifest", "w", compression="gzip")]
     else:
         layers = [gzip.open(file := files.open("/manifest", "wb"), "wt"), file]  # noqa: SIM115
