@@ -6,7 +6,7 @@ import os
 
 import pytest
 from harness import CHUNK, KIB, MIB, PAGE, Lab, attempt, expect, in_thread, read_file, wait_until, write_file
-from harness.wire import Session, record
+from harness.wire import Encoded, Session, encode, record
 from test_full_cluster import expect_clean_close, free_bytes, leave_free, stream, until_refused
 from test_hostile_clients import COMMIT, CREATE, LEAVE, connect_to_meta
 
@@ -59,11 +59,14 @@ def test_a_nearly_full_cluster_drops_no_write_that_is_smaller_than_a_block(lab: 
 def test_a_full_layout_refuses_a_write_and_drops_none(lab: Lab) -> None:
     lab.up(servers=1)
     # Writing so many chunks would take minutes, so a client only says that it has.
-    session, runs = Session(connect_to_meta(lab, lab.credentials("client"))), MAX_RUNS - 5
+    runs = MAX_RUNS - 5
+    # The session renews no lease, so the slow part comes first.
+    alternate_chunks = Encoded(encode([record(1, 1, 0)] * runs))
+    session = Session(connect_to_meta(lab, lab.credentials("client")))
     new_file = record(0, 0o644, 0, 0, 0, None, True, False)
     created = session.call([CREATE, record(ROOT, list(b"file"), new_file)])[1][1]
     inode, epoch = created[0], created[5][0][1]
-    size, layout = 2 * runs * CHUNK + PAGE, record([[epoch, [0]]], [record(1, 1, 0)] * runs)
+    size, layout = 2 * runs * CHUNK + PAGE, record([[epoch, [0]]], alternate_chunks)
     session.call([COMMIT, record(inode, epoch, size, 0, None, layout, [], RELEASE)])
     session.call(LEAVE)
 

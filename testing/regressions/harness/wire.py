@@ -28,6 +28,10 @@ def record(*fields):
     return dict(enumerate(fields))
 
 
+class Encoded(bytes):
+    """A value that has been encoded already."""
+
+
 def encode(value):
     def prefix(kind, number):
         if number < 24:
@@ -37,6 +41,8 @@ def encode(value):
     match value:
         case None | True | False:
             return next(prefix(SIMPLE, code) for code, constant in CONSTANTS.items() if constant is value)
+        case Encoded():
+            return value
         case int():
             return prefix(UNSIGNED, value)
         case str():
