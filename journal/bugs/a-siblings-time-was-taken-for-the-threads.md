@@ -12,5 +12,5 @@ It read that time from `/proc/TID/stat`, which has the sum of the whole process.
 
 **Fix.** Every field of `stat` is read from `/proc/TID/task/TID/stat`, in one function.
 
-**Test.** `starved_after` in `testing/regressions/harness/starving.py` now gives every starved caller a computing sibling. With that, `test_the_remembered_size_is_not_raised_until_a_truncate_has_had_a_core` fails on 0.4.0.
+**Test.** `test_a_store_after_a_punch_is_kept_although_the_punchers_sibling_has_computed`. `starved_after` now also gives every starved caller a computing sibling.
 `a_threads_time_leaves_out_its_siblings` checks the reading itself.
