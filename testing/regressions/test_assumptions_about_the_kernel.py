@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from harness import MIB, AsyncIo, Lab, attempt, expect, in_process, read_file, wait_until, write_file
 from harness.calls import Killed
-from harness.lab import is_stopped
+from harness.workers import is_paused
 
 
 def test_a_signal_that_dumps_core_ends_a_call_that_waits_for_the_cluster(lab: Lab) -> None:
@@ -52,8 +52,8 @@ def test_a_fatal_signal_ends_a_wait_although_another_signal_is_pending(lab: Lab)
 def test_a_core_file_is_whole_although_another_signal_is_pending(lab: Lab) -> None:
     def size_of_core_in(directory: Path) -> int:
         directory.mkdir()
-        job = lab.spawn("bash", "-c", "ulimit -c unlimited && kill -STOP $$", directory=directory)
-        wait_until(lambda: is_stopped(job.pid), "the job has stopped")
+        job = lab.spawn("bash", "-c", "ulimit -c hard; kill -STOP $$", directory=directory)
+        wait_until(lambda: is_paused(job.pid), "the job has stopped")
         for number in signal.SIGABRT, signal.SIGTERM, signal.SIGCONT:
             os.kill(job.pid, number)
         assert job.has_ended(60)
