@@ -123,6 +123,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Closing a client hid dropped writes](closing-a-client-hid-dropped-writes.md) | lost data |
 | [A copy into part of a page discarded the stores to the rest of it](copy-discards-stores.md) | lost data |
 | [`copy_file_range` was made twice, and undid another host's later write](copy-was-made-twice.md) | lost data |
+| [A core file was empty if another signal was pending](core-file-was-empty-beside-a-pending-signal.md) | lost data |
 | [After a crash, the later parts of an asynchronous write were served alone](crash-let-later-parts-overwrite-records.md) | lost data |
 | [Ctrl-C dropped written text, and `close` succeeded](ctrl-c-dropped-written-text.md) | lost data |
 | [Python: Ctrl-C can hide the loss that a directory's rename reports](ctrl-c-hides-a-loss-below-a-renamed-directory.md) | lost data |
@@ -227,6 +228,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A removal or a rename by a name that was not cached ignored a lost lock](removal-by-an-uncached-name-ignored-a-lost-lock.md) | lost data |
 | [A rename published a file without the stores to its mapping](rename-skips-mapped-stores.md) | lost data |
 | [A repair overlooked a former member's last acknowledged write](repair-overlooked-a-staged-version.md) | lost data |
+| [A repair or a drain took preallocated room, and the whole file was then dropped](repair-took-preallocated-room.md) | lost data |
 | [A holder that asked for its `flock` lock again did not learn that it had lost it](repeated-flock-hid-a-lost-lock.md) | lost data |
 | [On a mount with no free descriptor, a large asynchronous write destroys another host's synced bytes](request-overtakes-a-write-without-descriptors.md) | lost data |
 | [A restore destroyed bytes that had survived](restore-destroyed-bytes-that-survived.md) | lost data |
@@ -272,6 +274,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write-back put zeros over another host's synced bytes](write-back-put-zeros-over-synced-bytes.md) | lost data |
 | [A `write` dropped the page that a `read` was filling, and `msync` succeeded](write-dropped-the-page-that-a-read-was-filling.md) | lost data |
 | [A write into an unreadable block was acknowledged, and destroyed the block](write-into-unreadable-block-destroyed-it.md) | lost data |
+| [While a chain was down, writes were accepted against its room, and then dropped](write-was-dropped-beside-a-chain-that-was-down.md) | lost data |
 | [Writers of a shared file that were cut off together lost their unsynced slices](writers-cut-off-together-lost-their-slices.md) | lost data |
 | [A full cluster dropped small writes, and appends to sparse files](writes-were-promised-less-room-than-they-took.md) | lost data |
 | [An absentee's unfinished write was merged although the chain had begun a later one](absentees-write-was-merged-beneath-a-later-one.md) | wrong answer |
@@ -307,6 +310,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A failed write past the end of a file can appear after a `stat` has missed it](failed-extension-appears-after-a-stat.md) | wrong answer |
 | [A long append that fails can leave its first bytes in the log](failed-long-append-leaves-its-first-bytes.md) | wrong answer |
 | [After `catena abandon` or a restore, a file with missing chunks can be renamed with no error](file-with-missing-chunks-can-be-published.md) | wrong answer |
+| [A free lock was refused while its last holder's host was being remounted](free-lock-was-refused-during-a-remount.md) | wrong answer |
 | [A create on a host that was frozen past its lease took effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
 | [fsck found no damage in a file whose lost bytes gave an error](fsck-missed-the-lost-end-of-a-chunk.md) | wrong answer |
 | [`walk`, `find` and `du` found nothing in an outage](fsspec-found-nothing-in-an-outage.md) | wrong answer |
@@ -502,6 +506,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A killed or failed write that extended a shared file blocked it on every host](failed-extending-write-blocked-shared-file.md) | hang or crash |
 | [Python: loaders hung for good after an outage](failed-read-proxy-never-ends.md) | hang or crash |
 | [Backups that kept failing stopped a volume's limited writers](failing-backups-stopped-limited-writers.md) | hang or crash |
+| [SIGTERM did not end a waiting call after any other signal, or after a pause](fatal-signal-did-not-end-a-wait-after-another.md) | hang |
 | [Following another host's move could leave the recovery table incomplete](followed-move-left-the-recovery-table-incomplete.md) | hang or crash |
 | [A slice of a followed file waited for the drives](followed-slice-waited-for-the-drives.md) | hang |
 | [A checkpoint to one file hung on every host when the cluster filled up](full-cluster-hung-shared-checkpoint.md) | hang or crash |

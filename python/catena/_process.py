@@ -8,6 +8,7 @@ Nothing here takes a lock that was made before the fork.
 """
 
 import _signal  # type: ignore[import-not-found]
+import ctypes
 import importlib.machinery
 import importlib.util
 import itertools
@@ -56,12 +57,20 @@ def keep_for_finalisers(module: ModuleType) -> None:
         vars(copy).update(vars(module))
 
 
+def _create_file_in_memory() -> int:
+    """A Python that was built for an old C library, as conda's is, has no `os.memfd_create`."""
+    close_on_exec = 1
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"catena", close_on_exec)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), "cannot create a file in memory")
+    return descriptor
+
+
 def _load_copy() -> ModuleType:
     try:
-        return _load_from(open(os.memfd_create("catena"), "wb"))
+        return _load_from(open(_create_file_in_memory(), "wb"))
     except (AttributeError, ImportError, OSError):
-        # A Python that was built for an old C library, as conda's is, lacks the call. Some hosts forbid
-        # running what is in such a file.
+        # An old C library lacks the call, and some hosts forbid running what is in such a file.
         return _load_from(tempfile.TemporaryFile())
 
 

@@ -35,8 +35,9 @@ def test_the_proxy_starts_promptly_without_close_range(lab: Lab) -> None:
 def test_a_forked_worker_reads_under_a_python_that_lacks_memfd_create(lab: Lab) -> None:
     # That is so in conda's, which is built for an old C library.
     program = """
-        import os
+        import os, sys
         del os.memfd_create
+        os.environ["TMPDIR"] = sys.argv[1]
         import catena
         if os.fork() == 0:
             print(catena.Client().open("/shard").read().decode())
@@ -45,7 +46,9 @@ def test_a_forked_worker_reads_under_a_python_that_lacks_memfd_create(lab: Lab) 
     """
     lab.up()
     write_file(lab.path(0, "shard"), b"sample")
-    expect((output := output_of(lab, program)) == "sample", f"the worker prints {output}")
+    (temporary := lab.scratch / "temporary").mkdir()
+    lab.run("mount", "-t", "tmpfs", "-o", "noexec", "temporary", temporary)
+    expect((output := output_of(lab, program, temporary)) == "sample", f"the worker prints {output}")
 
 
 @pytest.mark.parametrize(("limit", "value"), [("RLIMIT_FSIZE", 10 * MIB), ("RLIMIT_NOFILE", 64)])
