@@ -163,11 +163,7 @@ class Client:
         self._session().touch(plain(path))
 
     def truncate(self, path: Path, size: int) -> None:
-        handle = self._session().open(plain(path), os.O_WRONLY, 0)
-        try:
-            handle.truncate(natural(size))
-        finally:
-            handle.close()
+        self._session().truncate(plain(path), natural(size))
 
     def create_snapshot(self, path: Path, name: str) -> None:
         """Freezes a directory's tree, with every write that has returned. Needs its owner, or root.

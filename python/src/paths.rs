@@ -5,13 +5,15 @@
 
 use catena_client::{
     AttributeChanges, Attributes, Client, Creator, Handle, InodeId, Kind, NewTime, OpenOptions, ROOT,
-    RenameMode, Requester, Result, Schedule, SnapshotInfo, XattrMode,
+    RenameMode, Requester, Result, Schedule, SnapshotInfo, Step, Walk, XattrMode,
 };
+use catena_types::Moment;
 use catena_wire::meta::Copied;
 use rustix::io::Errno;
 
 use crate::backend::Backend;
 use crate::identity::{Identity, READ, SEARCH, WRITE};
+use crate::process::changing;
 use crate::status::{Original, from_epoch_ns};
 
 /// As in Linux.
@@ -58,11 +60,12 @@ pub struct Opening {
 }
 
 impl<'a> Paths<'a> {
-    /// Starts again whenever something that it has looked up turns out to have been deleted since.
+    /// Starts again whenever something that it has looked up turns out to have been deleted since, or [moved](Walk).
     pub fn run<T>(backend: &'a Backend, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
         let paths = Self { backend, identity: Identity::current()? };
+        let began = Moment::now();
         loop {
-            match call(&paths) {
+            match (Walk { began, steps: Vec::new() }).guard(|| call(&paths)) {
                 Err(error) if error.errno() == libc::ESTALE => {}
                 outcome => return outcome,
             }
@@ -119,6 +122,17 @@ impl<'a> Paths<'a> {
             Err(error) if error.errno() == libc::EEXIST && !options.exclusive => Err(Errno::STALE.into()),
             outcome => outcome,
         }
+    }
+
+    pub fn truncate(&self, path: &[u8], size: u64) -> Result<()> {
+        let (client, options) = (self.backend.client()?, OpenOptions::from_flags(libc::O_WRONLY));
+        let (file, handle) = self.open(path, Opening { read: false, create: None, options })?;
+        let changes = AttributeChanges { size: Some(size), ..Default::default() };
+        let outcome = changing(|| {
+            clear_privileges(client, file.inode)?;
+            client.setattr(file.inode, Some(handle), changes)
+        });
+        outcome.and(client.release(handle))
     }
 
     pub fn mkdir(&self, path: &[u8], permissions: u16) -> Result<InodeId> {
@@ -304,10 +318,15 @@ impl<'a> Paths<'a> {
         match name {
             b"." => {}
             b".." => ancestors.truncate((ancestors.len() - 1).max(1)),
-            _ => match self.backend.reader().lookup(ancestors[ancestors.len() - 1].inode, name) {
-                Err(error) if error.errno() == libc::ENOENT => return Ok(None),
-                found => ancestors.push(found?),
-            },
+            _ => {
+                let (parent, asked_at) = (ancestors[ancestors.len() - 1].inode, Moment::now());
+                let found = match self.backend.reader().lookup(parent, name) {
+                    Err(error) if error.errno() == libc::ENOENT => return Ok(None),
+                    found => found?,
+                };
+                Walk::record(Step { parent, name: name.to_vec(), found: found.inode, asked_at });
+                ancestors.push(found);
+            }
         }
         Ok(ancestors.last().copied())
     }

@@ -130,6 +130,11 @@ impl Session {
         self.by_path(python, &path, |paths, path| paths.stat(path, follow)).map(Status)
     }
 
+    fn truncate(&self, python: Python<'_>, path: OsString, size: u64) -> PyResult<()> {
+        crate::sigterm::claim();
+        self.by_path(python, &path, |paths, path| paths.truncate(path, size))
+    }
+
     fn names(&self, python: Python<'_>, path: OsString) -> PyResult<Vec<OsString>> {
         let names = self.by_path(python, &path, |paths, path| paths.list(path))?;
         Ok(names.into_iter().map(OsString::from_vec).collect())

@@ -231,6 +231,7 @@ def test_a_later_backups_snapshot_is_intact_after_an_earlier_backup_has_been_in_
     back_up(lab, "tuesday")
 
     restore(lab, "monday")
+    os.utime(tree)  # A removal fails if it begins before its host has heard of the restore.
     os.unlink(tree / "removed")
     write_file(tree / "log", b"3", len(first))
     write_file(tree / "table", b"NEW", 0)

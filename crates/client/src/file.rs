@@ -79,7 +79,13 @@ impl Client {
 
     /// `ESTALE` means that the file vanished after its name was looked up: look it up again.
     pub fn open(&self, inode: InodeId, options: OpenOptions) -> Result<Handle> {
-        self.core.open(self.core.inode(inode)?, Kind::File, options)
+        let inode = self.core.inode(inode)?;
+        let handle = self.core.open(inode.clone(), Kind::File, options)?;
+        // The handle's writes follow no path. A truncate has made this check itself.
+        if options.write && !options.truncate {
+            inode.session.check_walk().inspect_err(|_| drop(self.release(handle)))?;
+        }
+        Ok(handle)
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {

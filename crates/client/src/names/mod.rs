@@ -6,5 +6,6 @@ mod namespace;
 pub(crate) mod prefetch;
 mod snapshots;
 pub(crate) mod view_cache;
+pub(crate) mod walks;
 
 pub use namespace::Entry;

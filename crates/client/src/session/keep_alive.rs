@@ -167,6 +167,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         // Serials and epochs come from one counter.
         let era = Era::of_epoch(Epoch(joined.join_serial.0));
         if self.session.identity.lock().era.as_ref().is_some_and(|saved| saved.era < era) {
+            self.session.restored_at.store(Moment::now().0.as_nanos() as u64, Ordering::Release);
             self.holder.fail_writers(self.session.volume);
         }
         self.session.identity.lock().record_joined(era);
@@ -265,6 +266,9 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
                 _ => true,
             };
             if let Some(until) = valid_until {
+                if has_changed {
+                    self.session.linked_at.store(Moment::now().0.as_nanos() as u64, Ordering::Release);
+                }
                 self.session.valid_until.store(until.0.as_nanos() as u64, Ordering::Release);
             }
             if has_changed {

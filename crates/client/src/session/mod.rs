@@ -9,6 +9,7 @@ pub(crate) mod connect;
 mod discovery;
 mod identity;
 mod keep_alive;
+mod operations;
 mod table;
 
 use std::collections::BTreeSet;
@@ -29,6 +30,10 @@ use rustix::io::Errno;
 pub(crate) use table::SessionTable;
 use tokio::sync::watch;
 
+use self::operations::{
+    changes_nothing, is_programs_change, may_interrupt, needs_table, relies_on_earlier_saves,
+};
+use crate::names::walks;
 use crate::{Error, Result, interrupt, lost_locks};
 
 /// A call may wait behind a dead client's lease. The keep-alive thread notices a dead leader long before this.
@@ -51,6 +56,10 @@ pub(crate) struct Session {
     created: Moment,
     /// The last `valid_until` that [`Session::take_expiry`] has returned true for.
     expired_at: AtomicU64,
+    /// When the session last found its leader, in nanoseconds of [`Moment`]. Leases may have ended before that.
+    linked_at: AtomicU64,
+    /// When a join last showed that the volume had been restored from a backup, in the same unit.
+    restored_at: AtomicU64,
     /// Replies with a lower serial were made before the last join, and grant nothing.
     floor: AtomicU64,
     /// The most idle inodes that the leader wants this client to hold.
@@ -109,6 +118,8 @@ impl Session {
             valid_until: AtomicU64::new(0),
             created: Moment::now(),
             expired_at: AtomicU64::new(0),
+            linked_at: AtomicU64::new(0),
+            restored_at: AtomicU64::new(0),
             floor: AtomicU64::new(0),
             max_holds: AtomicU32::new(u32::MAX),
             calls: Arc::default(),
@@ -158,6 +169,44 @@ impl Session {
             thread::sleep(RETRY_PAUSE);
         }
         Ok(())
+    }
+
+    pub fn was_restored_since(&self, moment: Moment) -> bool {
+        moment.0 < Duration::from_nanos(self.restored_at.load(Ordering::Acquire))
+    }
+
+    /// Fails with `ESTALE` if a name of this thread's [walk](walks) has changed during an outage. No inode may be locked.
+    pub fn check_walk(&self) -> Result<()> {
+        task::block_on(self.check_steps())
+    }
+
+    /// This takes no lease, whose grant could queue behind a recall that the caller's own change holds up.
+    async fn check_steps(&self) -> Result<()> {
+        let linked_at = Moment(Duration::from_nanos(self.linked_at.load(Ordering::Acquire)));
+        for step in walks::doubtful_steps(self.volume, linked_at) {
+            let (ticket, names) = (self.ticket(), vec![(step.parent, step.name)]);
+            let call = unsent_call(&ticket, Vec::new(), Operation::CheckNames { inode: step.found, names });
+            match Box::pin(self.deliver(call, || Ok(()), |_| true)).await {
+                Err(error) if error.is(meta::Error::NotFound) => {
+                    return Err(Error::new(Errno::STALE, "the path changed while the call waited for meta"));
+                }
+                outcome => drop(outcome?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if what the program relied on when it asked for this change no longer holds.
+    async fn check_program(&self, operation: &Operation) -> Result<()> {
+        if !is_programs_change(operation) {
+            return Ok(());
+        }
+        lost_locks::check_caller()?;
+        if relies_on_earlier_saves(operation) && walks::began().is_some_and(|it| self.was_restored_since(it))
+        {
+            return Err(Error::io("the volume was restored from a backup while this call waited"));
+        }
+        self.check_steps().await
     }
 
     pub fn record_table(&self) {
@@ -363,9 +412,7 @@ impl Session {
             (call.client, call.join_serial, call.oldest_in_flight) =
                 (joined.client, joined.serial, self.oldest_in_flight());
             // Meta refuses this copy if the session loses anything after the check, because the join serial changes.
-            let check_caller =
-                || if is_programs_change(&call.operation) { lost_locks::check_caller() } else { Ok(()) };
-            match check_caller().and_then(|()| check()) {
+            match self.check_program(&call.operation).await.and_then(|()| check()) {
                 Err(error) if !in_doubt => return Err(error),
                 checked => withdrawn_for = withdrawn_for.or(checked.err()),
             }
@@ -398,99 +445,6 @@ fn unsent_call(ticket: &Ticket, releases: Vec<Release>, operation: Operation) ->
         operation,
         withdraw: false,
     }
-}
-
-/// A writer relies on the chain table to place its chunks. The calls that answer meta's notices must not wait for the table, because other
-/// hosts wait for them.
-fn needs_table(operation: &Operation) -> bool {
-    use Operation::*;
-    use meta::Want::{Name, Read, Status, StatusIfHeard};
-    !matches!(
-        operation,
-        Release
-            | Lock { .. }
-            | TestLock { .. }
-            | ConfirmLocks { .. }
-            | ConfirmSize { .. }
-            | ReportSize { .. }
-            | ReportOpens { .. }
-            | Acquire { want: Name | Read | Status | StatusIfHeard, .. }
-    )
-}
-
-/// Whether the call makes the change that a program has asked for, rather than finish one or manage a lease.
-fn is_programs_change(operation: &Operation) -> bool {
-    use Operation::*;
-    matches!(
-        operation,
-        Create { .. }
-            | Link { .. }
-            | Remove { .. }
-            | Rename { .. }
-            | SetAttributes { .. }
-            | SetXattr { .. }
-            | RemoveXattr { .. }
-            | Preallocate { .. }
-            | Deallocate { .. }
-            | Reserve { .. }
-            | Append { .. }
-            | OrderAppend { .. }
-            | OrderDirectAppend { .. }
-    )
-}
-
-/// The changes among these may wait for as long as a chain is down, and withdrawing one leaves no client state half
-/// changed.
-fn may_interrupt(operation: &Operation) -> bool {
-    use Operation::*;
-    changes_nothing(operation)
-        || matches!(
-            operation,
-            Append { .. }
-                | OrderAppend { .. }
-                | OrderDirectAppend { .. }
-                | SetAttributes { .. }
-                | Preallocate { .. }
-                | Deallocate { .. }
-                | Rename { .. }
-                | Link { .. }
-                | ClearDroppedWrites { .. }
-        )
-}
-
-/// Whether the call may be abandoned, because a late copy of it can do no harm.
-fn changes_nothing(operation: &Operation) -> bool {
-    use Operation::*;
-    matches!(
-        operation,
-        Lookup { .. }
-            | LookupWithPrefetch { .. }
-            | ListViews { .. }
-            | Acquire { .. }
-            | Locate { .. }
-            | RequestQuota { .. }
-            | List { .. }
-            | CheckNames { .. }
-            | CheckReadersWait { .. }
-            | ReportMapping { .. }
-            | CheckLosses { .. }
-            | ListLosses { .. }
-            | GetXattr { .. }
-            | ListXattrs { .. }
-            | TestLock { .. }
-            | AwaitAppends { .. }
-            | AwaitFence { .. }
-            | Sync { .. }
-            | CheckDoubts { .. }
-            | ListOmissions { .. }
-            | SetAppender { .. }
-            | SetWriter { .. }
-            | Open { .. }
-            | ResumeWriting { .. }
-            | FollowSize { .. }
-            | AnnounceSize { .. }
-            | AwaitFollowers { .. }
-    )
 }
 
 async fn await_leader(links: &mut watch::Receiver<Link>, interruptible: bool) -> Result<Joined> {

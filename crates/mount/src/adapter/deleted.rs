@@ -80,7 +80,7 @@ impl Adapter {
         is_recorded.then(|| remembered_attributes(node)).flatten().ok_or(Errno::STALE)
     }
 
-    fn is_on_descriptor(&self, header: InHeader) -> bool {
+    pub(super) fn is_on_descriptor(&self, header: InHeader) -> bool {
         self.inspections.run(header, move || caller::system_call(header.pid))
             == Some(SystemCall::OnDescriptor)
     }

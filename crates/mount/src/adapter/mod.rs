@@ -7,6 +7,7 @@
 mod admission;
 mod allocate;
 mod attributes;
+mod by_path;
 mod copy;
 mod cut_reads;
 mod deleted;
@@ -49,6 +50,7 @@ use std::time::{Duration, Instant};
 
 use catena_client::{Caller, Client, Handle, InodeId, Kind, ZeroCopyBuffer};
 use catena_recovery::RecoveryTable;
+use catena_types::Moment;
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::{Immutable, IntoBytes};
@@ -82,6 +84,7 @@ use crate::kernel::own_renames::OwnRenames;
 use crate::kernel::read_buffers::DirectRead;
 use crate::kernel::records::Records;
 use crate::kernel::retries::Retries;
+use crate::kernel::trails::Trails;
 use crate::kernel::windows::ReadAheadWindows;
 use crate::kernel::write_backs::WriteBacks;
 use crate::memory::{Memory, ReadData};
@@ -112,6 +115,7 @@ pub struct Adapter {
     deleted_directories: DeletedDirectories,
     awaited_roots: grafts::AwaitedRoots,
     lookup_runs: LookupRuns,
+    trails: Trails,
     permits: Permits,
     inspections: Inspections,
     /// Bounds the threads that wait for the kernel's locks on directories.
@@ -192,6 +196,7 @@ impl Adapter {
             deleted_directories: DeletedDirectories::default(),
             awaited_roots: Default::default(),
             lookup_runs: LookupRuns::default(),
+            trails: Trails::default(),
             permits: Permits::default(),
             inspections: Inspections::default(),
             directory_waits: Inspections::default(),
@@ -247,8 +252,8 @@ impl Adapter {
             return self.answer_admitted(node, request, zero_copy, call, memory, reply_early);
         }
         let caller = Caller { thread: request.header.pid, user: request.header.uid };
-        self.client
-            .change_as(caller, || self.answer_admitted(node, request, zero_copy, call, memory, reply_early))
+        let serve = || self.answer_admitted(node, request.clone(), zero_copy, call, memory, reply_early);
+        self.client.change_as(caller, || self.change_by_path(&request, serve))
     }
 
     fn answer_admitted(
@@ -389,13 +394,14 @@ impl Adapter {
     }
 
     fn getattr(&self, node: u64, header: InHeader, flags: u32) -> Result<Vec<u8>> {
-        let (client, inode) = (&self.client, InodeId(header.node));
+        let (client, inode, began) = (&self.client, InodeId(header.node), Moment::now());
         let was_just_found = self.nodes.note_getattr(inode, node, header.pid);
         self.own_renames.take_deferred_error(header.pid, node)?;
         self.check_parent(node, header)?;
         self.hold_back_rename(header)?;
         let found =
             if flags & GETATTR_FH == 0 { self.sizes.stat(node) } else { self.sizes.seek(node, header) };
+        self.check_walk_against_restore(header, began)?;
         let found = match found {
             Err(Errno::STALE) if !was_just_found => return self.getattr_of_deleted(node, header),
             found => found?,
@@ -409,6 +415,7 @@ impl Adapter {
         }
         if found.kind == Kind::Directory {
             self.lookup_runs.begin(header.pid);
+            self.trails.record_directory_check(header.pid, began);
         }
         self.note_stat(node, header);
         self.end_retry_after_getattr(header, &found);

@@ -2,7 +2,8 @@
 
 use std::time::Instant;
 
-use catena_client::{Attributes, Creator, Entry, Handle, InodeId, Kind, OpenOptions, RenameMode};
+use catena_client::{Attributes, Creator, Entry, Handle, InodeId, Kind, OpenOptions, RenameMode, Step};
+use catena_types::Moment;
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
 
@@ -48,7 +49,13 @@ impl Adapter {
             return Ok(reply);
         }
         let (dentry, began) = (&self.nodes.dentry(parent, name), Instant::now());
+        let asked_at = Moment::now();
         let found = self.find(header, dentry);
+        self.check_walk_against_restore(header, self.trails.call_began_by(header.pid))?;
+        if let Ok(found) = &found {
+            let step = Step { parent: dentry.parent, name: name.to_vec(), found: found.inode, asked_at };
+            self.trails.record(header.pid, step, found.kind == Kind::Symlink);
+        }
         self.approvals.note_lookup(dentry, found.as_ref().ok());
         let is_last_link = |found: &Attributes| found.links == 1 && self.client.is_open(found.inode);
         self.approvals.note_links(dentry, found.as_ref().is_ok_and(is_last_link));

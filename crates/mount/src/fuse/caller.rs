@@ -350,6 +350,17 @@ pub fn may_change_attributes(thread: u32) -> Option<bool> {
     })
 }
 
+/// Whether the thread's call may rename, link or remove a name. As [`system_call`], this waits.
+pub fn may_change_names(thread: u32) -> Option<bool> {
+    let call = raw_call(thread)?;
+    Some(match call.number {
+        libc::SYS_linkat | libc::SYS_unlinkat => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_link | libc::SYS_unlink | libc::SYS_rmdir => true,
+        _ => call.width == Width::Bits32 || matches!(interpret(call), SystemCall::Rename { .. }),
+    })
+}
+
 /// As [`system_call`], this waits.
 pub fn raw_call(thread: u32) -> Option<RawCall> {
     system_call(thread)?;

@@ -26,6 +26,7 @@ mod size_model;
 pub(crate) mod sizes;
 #[cfg(test)]
 mod tests;
+pub(crate) mod trails;
 pub(crate) mod windows;
 pub(crate) mod write_backs;
 pub(crate) mod write_kind;

@@ -1,0 +1,114 @@
+//! Remembers each thread's latest lookups, from which the path of its next change can be put together.
+//!
+//! A request names an inode and no path. But no entry is cached in the kernel, so the same thread has just looked up every name
+//! of the path. No request marks the start of a call, so a trail may also have the steps of earlier calls.
+
+use std::collections::{HashMap, VecDeque};
+
+use catena_client::{InodeId, Step};
+use catena_types::Moment;
+use parking_lot::Mutex;
+
+/// Nothing tells of a thread's end. A trail is forgotten once at least this many other threads have made a lookup after it.
+const THREADS_PER_GENERATION: usize = 4096;
+const MAX_STEPS: usize = 64;
+
+#[derive(Default)]
+pub struct Trails(Mutex<Generations>);
+
+#[derive(Default)]
+struct Generations {
+    recent: HashMap<u32, Trail>,
+    older: HashMap<u32, Trail>,
+}
+
+#[derive(Default)]
+struct Trail {
+    /// The newest first, each with whether it found a symbolic link.
+    steps: VecDeque<(Step, bool)>,
+    directory_checked_at: Option<Moment>,
+}
+
+impl Generations {
+    fn get(&self, thread: u32) -> Option<&Trail> {
+        self.recent.get(&thread).or_else(|| self.older.get(&thread))
+    }
+
+    fn renew(&mut self, thread: u32) -> &mut Trail {
+        if self.recent.len() >= THREADS_PER_GENERATION && !self.recent.contains_key(&thread) {
+            let trail = self.older.remove(&thread);
+            self.older = std::mem::take(&mut self.recent);
+            self.recent.extend(trail.map(|trail| (thread, trail)));
+        }
+        self.recent.entry(thread).or_insert_with(|| self.older.remove(&thread).unwrap_or_default())
+    }
+}
+
+impl Trails {
+    pub fn record(&self, thread: u32, step: Step, is_symlink: bool) {
+        let mut generations = self.0.lock();
+        let steps = &mut generations.renew(thread).steps;
+        steps.truncate(MAX_STEPS - 1);
+        steps.push_front((step, is_symlink));
+    }
+
+    /// For a directory's `GETATTR`.
+    pub fn record_directory_check(&self, thread: u32, began: Moment) {
+        self.0.lock().renew(thread).directory_checked_at = Some(began);
+    }
+
+    /// A time at which the thread's call had begun, given that it now looks a name up, or changes one. The kernel checks the
+    /// directory's mode first, and the call may then wait for a lock there without any request.
+    pub fn call_began_by(&self, thread: u32) -> Moment {
+        self.0.lock().get(thread).and_then(|trail| trail.directory_checked_at).unwrap_or_else(Moment::now)
+    }
+
+    /// The steps by which the thread may have reached these inodes. Any symbolic link may have been on the way.
+    pub fn steps_to(&self, thread: u32, inodes: &[InodeId]) -> Vec<Step> {
+        let generations = self.0.lock();
+        let (mut wanted, mut steps) = (inodes.to_vec(), Vec::new());
+        for (step, is_symlink) in generations.get(thread).into_iter().flat_map(|trail| &trail.steps) {
+            if *is_symlink || wanted.contains(&step.found) {
+                wanted.retain(|&inode| inode != step.found);
+                wanted.push(step.parent);
+                steps.push(step.clone());
+            }
+        }
+        steps
+    }
+
+    pub fn forget(&self, thread: u32) {
+        let Generations { recent, older } = &mut *self.0.lock();
+        recent.remove(&thread).or_else(|| older.remove(&thread));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn step(parent: u64, name: &str, found: u64) -> Step {
+        Step { parent: InodeId(parent), name: name.into(), found: InodeId(found), asked_at: Moment::ZERO }
+    }
+
+    #[test]
+    fn a_path_has_its_directories_and_links_but_no_other_name() {
+        let trails = Trails::default();
+        let (run, link, draft) = (step(1, "run", 2), step(2, "latest", 3), step(2, "draft", 4));
+        for it in [&step(1, "other", 9), &step(1, "run", 8), &run, &link, &draft] {
+            trails.record(7, it.clone(), *it == link);
+        }
+        assert_eq!(trails.steps_to(7, &[InodeId(4)]), [draft, link, run]);
+        assert_eq!(trails.steps_to(8, &[InodeId(4)]), []);
+    }
+
+    #[test]
+    fn a_trail_outlasts_one_generation_of_threads_and_not_two() {
+        let (trails, size) = (Trails::default(), THREADS_PER_GENERATION as u32);
+        let lengths = [0..size + 1, size + 1..2 * size + 1].map(|threads| {
+            threads.for_each(|thread| trails.record(thread, step(1, "file", 2), false));
+            trails.steps_to(0, &[InodeId(2)]).len()
+        });
+        assert_eq!(lengths, [1, 0]);
+    }
+}
