@@ -20,25 +20,75 @@ pub fn needs_table(operation: &Operation) -> bool {
     )
 }
 
-/// Whether the call makes the change that a program has asked for, rather than finish one or manage a lease.
+/// Whether the call makes the change that a program has asked for, so that a lost lock or a changed path must stop it.
+/// There is no default, because a change that is left out here can destroy the data of the lock's next holder.
 pub fn is_programs_change(operation: &Operation) -> bool {
     use Operation::*;
-    matches!(
-        operation,
+    match operation {
         Create { .. }
-            | Link { .. }
-            | Remove { .. }
-            | Rename { .. }
-            | SetAttributes { .. }
-            | SetXattr { .. }
-            | RemoveXattr { .. }
-            | Preallocate { .. }
-            | Deallocate { .. }
-            | Reserve { .. }
-            | Append { .. }
-            | OrderAppend { .. }
-            | OrderDirectAppend { .. }
-    )
+        | Link { .. }
+        | Remove { .. }
+        | Rename { .. }
+        | Graft { .. }
+        | SetAttributes { .. }
+        | SetXattr { .. }
+        | RemoveXattr { .. }
+        | Reserve { .. }
+        | Append { .. }
+        | OrderAppend { .. }
+        | OrderDirectAppend { .. }
+        | CreateSnapshot { .. }
+        | DeleteSnapshot { .. }
+        | RestoreFile { .. }
+        | SetSchedule { .. }
+        | Preallocate { .. }
+        | Deallocate { .. } => true,
+        // These finish a change that has passed the check, or a sync.
+        Commit(_)
+        | Propose { .. }
+        | FinishWrite { .. }
+        | Publish(_)
+        | PlaceDirectAppend { .. }
+        | ClearDroppedWrites { .. } => false,
+        // These only read, or manage the session, its leases and its locks.
+        Release
+        | ReportSize { .. }
+        | Leave
+        | Lookup { .. }
+        | LookupWithPrefetch { .. }
+        | Acquire { .. }
+        | Locate { .. }
+        | CheckNames { .. }
+        | List { .. }
+        | GetXattr { .. }
+        | ListXattrs { .. }
+        | RequestQuota { .. }
+        | LeaseRange { .. }
+        | AwaitAppends { .. }
+        | Lock { .. }
+        | TestLock { .. }
+        | ListSnapshots { .. }
+        | ListViews { .. }
+        | ListSchedules { .. }
+        | AwaitFence { .. }
+        | Sync { .. }
+        | ResumeWriting { .. }
+        | ConfirmLocks { .. }
+        | CheckReadersWait { .. }
+        | SetAppender { .. }
+        | FollowSize { .. }
+        | AnnounceSize { .. }
+        | ConfirmSize { .. }
+        | SetWriter { .. }
+        | Open { .. }
+        | ReportOpens { .. }
+        | ReportMapping { .. }
+        | CheckLosses { .. }
+        | ListLosses { .. }
+        | CheckDoubts { .. }
+        | AwaitFollowers { .. }
+        | ListOmissions { .. } => false,
+    }
 }
 
 /// The changes among these may wait for as long as a chain is down, and withdrawing one leaves no client state half

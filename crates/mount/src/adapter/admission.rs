@@ -57,7 +57,8 @@ fn needs_no_caller(request: &Request) -> Result<bool> {
 pub(super) fn may_lead_to_change(request: &Request) -> Result<bool> {
     match request.header.opcode {
         READ => Ok(request.arguments.clone().take::<TransferIn>()?.transfer_flags & READ_LOCKOWNER == 0),
-        SETLK | SETLKW => Ok(true),
+        // An `ioctl` may change snapshots, or restore a file from one.
+        SETLK | SETLKW | IOCTL => Ok(true),
         _ => is_change(request),
     }
 }
