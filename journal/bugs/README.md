@@ -34,6 +34,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
@@ -76,7 +77,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
-| [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
@@ -168,6 +168,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A killed process's write landed over a later, synced write](killed-writers-change-lands-late.md) | lost data |
 | [With one etcd member left, the guide discarded it for a backup](last-etcd-member-was-discarded.md) | lost data |
 | [The drive with the last good copy of a block was reformatted](last-good-block-was-reformatted.md) | lost data |
+| [A cut-off host's late `open` emptied the checkpoint that another had published](late-change-by-path-hits-a-published-file.md) | lost data |
 | [A drive that returns after `catena trust` can be overwritten with a write that only it has](late-holder-is-compared-by-its-newest-version.md) | lost data |
 | [A late reply to `stat` cut off stores to a file that had grown again](late-stat-cut-off-stores.md) | lost data |
 | [A returning host's old store replaced another host's synced write](late-store-replaced-a-synced-write.md) | lost data |
@@ -180,6 +181,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write of over 16 MiB that extends a file can overwrite another host's append](long-write-overwrites-a-later-append.md) | lost data |
 | [A lookup undid a raise of the size, and synced appends and stores were lost](lookup-undid-a-raise.md) | lost data |
 | [One lost write to an index served old data, or aborted the server](lost-index-write-served-old-data.md) | lost data |
+| [A process that had lost its lock deleted the next holder's snapshot](lost-lock-does-not-fence-snapshots.md) | lost data |
 | [A lost lock dropped the stores to a file that its holder could only read](lost-lock-dropped-a-file-that-its-holder-only-read.md) | lost data |
 | [On a busy host, one user's lost lock dropped every user's stores](lost-lock-dropped-everyones-stores.md) | lost data |
 | [A process that had lost its lock could change the files that the lock guarded](lost-lock-file-guards-nothing.md) | lost data |
@@ -270,6 +272,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A failed look at `/proc` made a later part of an append a new call](unreadable-proc-file-changed-a-calls-identity.md) | lost data |
 | [An upgrade of a mount hid that a `read` into a mapping had lost its bytes](upgrade-hid-bytes-lost-from-a-mapping.md) | lost data |
 | [A volume that was newer than the restored table was erased](volume-newer-than-the-backup-was-erased.md) | lost data |
+| [A rename that waited through a restore published a short checkpoint](waiting-rename-is-replayed-on-a-restored-tree.md) | lost data |
 | [A rename published a file whose write-back had died in a crash](write-back-lost-in-a-crash-not-reported.md) | lost data |
 | [A write-back put zeros over another host's synced bytes](write-back-put-zeros-over-synced-bytes.md) | lost data |
 | [A `write` dropped the page that a `read` was filling, and `msync` succeeded](write-dropped-the-page-that-a-read-was-filling.md) | lost data |

@@ -1,6 +1,6 @@
 # A few late changes can still follow a lock's next holder
 
-**Status:** kernel limit. **Kind:** lost data. **Area:** writes, locks and syncs.
+**Status:** partly fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** A lock was in one volume and the data in another, and the holder's host was cut off from the first volume alone. Its store replaced the next holder's write, and its `msync` succeeded.
 
@@ -19,5 +19,8 @@
 - A write that a holder had already sent to a shared file in another volume is not fenced, because that volume has not given up the host. The promise holds only if the lock is in the volume of the files that it guards.
 - By reading alone: the kernel can hold a killed process's asynchronous write back while other processes fill all its places for background requests (`flush_bg_queue` in `fs/fuse/dev.c`). The mount cannot wait for a request that it has not received.
 
+**Left to try.** For the first case, keep the dead process's locks until its other handles have been released. For the second, pass the former holder's name with the lock, so that the next holder can fence it in each volume.
+Three attempts to lose data by the second case failed. The holder was cut off from the lock's volume, and then from the file's chain at once, from the chain after 7 s, or from everything after 5 s. The next holder's write survived each time.
+
 **Test.** `test_a_holders_stores_wait_while_its_lock_in_another_volume_is_in_doubt` in `testing/regressions/test_lost_locks.py`.
-`test_an_exit_does_not_wait_for_a_rings_write_to_a_registered_file` and `test_a_lock_that_is_lost_in_one_volume_fences_no_file_in_another` in `testing/regressions/test_limits_of_lost_hosts.py` pin the first two limits.
+In `testing/regressions/test_limits_of_lost_hosts.py`, `test_a_killed_processs_write_to_a_registered_file_does_not_land_late` is expected to fail, and `test_a_lock_that_is_lost_in_one_volume_fences_no_file_in_another` shows that the second case has no fence.

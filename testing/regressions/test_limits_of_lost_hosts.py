@@ -6,7 +6,7 @@ If one of these tests fails on a newer kernel, the limit may have gone.
 import fcntl
 import os
 
-from harness import Lab, Mapping, attempt, expect, in_thread, read_file, write_file
+from harness import Lab, Mapping, attempt, expect, in_thread, known_issue, read_file, write_file
 from test_lost_locks import kill_in_a_ring_write
 from test_mapped_stores import opened
 
@@ -26,9 +26,10 @@ def test_a_store_sends_no_request_so_a_rename_cannot_report_a_dead_hosts_stores(
     expect((found, renamed) == (b"synced", None), f"the file has {found!r}, and the rename gives {renamed}")
 
 
-def test_an_exit_does_not_wait_for_a_rings_write_to_a_registered_file(lab: Lab) -> None:
+@known_issue("late-change-escapes-a-lost-lock")
+def test_a_killed_processs_write_to_a_registered_file_does_not_land_late(lab: Lab) -> None:
     found = kill_in_a_ring_write(lab, "nothing", is_registered=True)
-    expect(found == b"late", f"the file has {found!r}")
+    expect(found == b"next", f"the file has {found!r}")
 
 
 def test_a_lock_that_is_lost_in_one_volume_fences_no_file_in_another(lab: Lab) -> None:
