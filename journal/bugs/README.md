@@ -26,6 +26,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
+| [A successor that takes over 1.5 s to join inflates its sizes](slow-join-inflates-a-successors-sizes.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
 | [Files give `EIO` after two drives have lost writes, although the third has them all](two-old-copies-put-a-current-one-in-doubt.md) | broken promise |
@@ -35,6 +36,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
+| [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
@@ -329,6 +331,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Killing a process left part of its `write`](killed-writer-left-part-of-a-write.md) | wrong answer |
 | [Growth by a writer that was killed was never announced](killed-writers-growth-was-not-announced.md) | wrong answer |
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
+| [`sendfile` gave bytes past the end of a file after a remount](last-page-was-cached-under-an-inflated-size.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [The last part of a refused append was stored](late-part-of-a-refused-append-was-stored.md) | wrong answer |
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
@@ -348,6 +351,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [`lseek` to the end could give the inflated size](lseek-gave-the-inflated-size.md) | wrong answer |
+| [Thousands of modified files kept other mappings stale on a cut-off host](many-drops-overloaded-the-mount.md) | wrong answer |
 | [`tar --sparse` archived zeros for a file that was filled through a mapping](mapped-file-showed-no-blocks.md) | wrong answer |
 | [A mapping can show bytes that its own host's `read` has already seen changed, while that change is stalled](mapping-lags-behind-a-punch-in-progress.md) | wrong answer |
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
@@ -394,6 +398,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A restored chain table trusted a drive that was reopened while the table was lost](restored-table-trusted-a-reopened-drive.md) | wrong answer |
 | [A host that returns from a partition can miss the growth by a silent writer](returning-follower-misses-a-silent-writers-growth.md) | wrong answer |
 | [A writer that came back made a sound file's rename fail](returning-writer-spoiled-a-rewritten-file.md) | wrong answer |
+| [Many descriptors or mappings made a pause late, and stopped the mount](search-for-a-pause-had-no-bound.md) | wrong answer |
 | [`lseek` to the end gave the size from before another host's truncate](seek-to-the-end-gave-an-old-size.md) | wrong answer |
 | [A size that another host had seen disappeared](seen-size-disappears.md) | wrong answer |
 | [`sendfile` and `splice` gave zeros past the end with no second caller](sendfile-gave-zeros-with-no-second-caller.md) | wrong answer |
@@ -655,6 +660,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A graft is renamed with its parent](graft-moves-with-its-parent.md) | broken promise |
 | [The guard left a mount whose supervisor was killed during an upgrade](guard-left-a-mount-that-was-being-upgraded.md) | broken promise |
 | [An upgrade of a busy mount waited for the mount's own request](handover-waited-for-its-own-request.md) | broken promise |
+| [An upgrade with many open files failed appends, and killed jobs](healthy-successor-was-taken-for-dead.md) | broken promise |
 | [Hedged writes took the room of a preallocation](hedges-took-promised-room.md) | broken promise |
 | [A chain dropped its heirs before the spare had its copy](heirs-were-dropped-before-a-spare-had-its-copy.md) | broken promise |
 | [A hidden caller's second truncate within a second failed](hidden-caller-cannot-truncate-twice.md) | broken promise |
