@@ -10,6 +10,7 @@
 
 **Fix.** Such an entry leads to a view that stands for all of the snapshot's left-out files. It has one byte and no layout, so reading it gives `EIO`, and `catena snapshot restore` skips it.
 That view is numbered by the snapshot's ID, so nothing new is stored, and older snapshots get it too.
+It needs format level 8: an outside test found that 0.4.0's command, on a host that is yet to be upgraded, stops at that name and restores nothing.
 
 **An option that lost.** Keeping the file as a member would freeze its chunks under a host that may still be writing them in place.
 

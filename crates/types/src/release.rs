@@ -82,6 +82,8 @@ pub enum Feature {
     SessionAddresses,
     /// Meta stores which files are incomplete in each snapshot, so that a new leader can still name them.
     SnapshotOmissions,
+    /// A file that a snapshot has left out keeps its name there. An earlier `catena snapshot restore` would stop at it.
+    NamesOfLeftOutFiles,
     /// Every client tells meta before its first write in place under a shared lease, so a dead appender costs one fence. An earlier
     /// client would overwrite unannounced.
     AnnouncedOverwrites,
@@ -120,6 +122,7 @@ impl Feature {
             Self::LostListsRequired | Self::DatedFormerHolders | Self::StoredClaims => FormatLevel(6),
             Self::LockedMappings | Self::MovedChunks => FormatLevel(6),
             Self::SessionAddresses | Self::SnapshotOmissions => FormatLevel(7),
+            Self::NamesOfLeftOutFiles => FormatLevel(8),
             Self::ComparedCopies => FormatLevel(7),
             Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(8),
             Self::ShortAppends | Self::RequestsForManyChains | Self::NextGroups => FormatLevel(8),

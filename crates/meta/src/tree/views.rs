@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use catena_types::{InodeId, Layout, Origin, Origins};
+use catena_types::{Feature, InodeId, Layout, Origin, Origins};
 use catena_wire::meta::{Error, Kind, Name, SNAPSHOTS_DIRECTORY};
 
 use super::{Link, Record, Snapshot, Tree, Version, digest};
@@ -182,7 +182,9 @@ impl Tree {
         let preserved = self.snapshots.entry_in(view.snapshot_id, view.member, cookie);
         let link = preserved.or_else(|| self.entries.get(&(view.member, cookie)));
         let entry = Listed::new((cookie, link.filter(|_| cookie < view.snapshot_id)?));
-        let left_out = || (entry.kind == Kind::File).then(|| view.left_out());
+        let keeps_name =
+            || entry.kind == Kind::File && self.format_level.allows(Feature::NamesOfLeftOutFiles);
+        let left_out = || keeps_name().then(|| view.left_out());
         Some(Listed {
             inode: self.snapshots.view_of(view.snapshot_id, entry.inode).or_else(left_out)?,
             ..entry

@@ -403,6 +403,7 @@ impl Volume {
             self.store_sync_states();
             self.store_addresses();
             self.store_omissions();
+            self.view_pages = Default::default();
             self.begin_recording_writes();
             // A lower level records no backups, so one may name the chunks of any file.
             if self.tree.backups.below == 0 && self.tree.inodes.len() > 1 {

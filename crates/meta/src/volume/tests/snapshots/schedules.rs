@@ -108,7 +108,7 @@ fn a_schedule_leaves_a_cut_off_hosts_pending_appends_alone() {
 
 #[test]
 fn a_schedule_leaves_a_file_out_only_at_a_level_that_can_record_that() {
-    for (level, snapshots) in [(6, 0), (7, 1)] {
+    for (level, snapshots) in [(6, 0), (7, 1), (8, 1)] {
         let mut rig = Rig::new();
         rig.volume.raise_format_level(catena_types::FormatLevel(level));
         let tree = rig.make(ROOT, "tree", Kind::Directory);
@@ -119,6 +119,10 @@ fn a_schedule_leaves_a_file_out_only_at_a_level_that_can_record_that() {
         rig.pass(INTERVAL * 2);
         assert_eq!(rig.volume.tree.snapshots.table.len(), snapshots, "level {level}");
         assert_eq!(rig.volume.scheduler.failing_count(), 1 - snapshots as u64, "level {level}");
+        // The previous release's command cannot restore a snapshot that names such a file.
+        for root in Vec::from_iter(rig.volume.tree.snapshots.table.values().map(|it| it.root)) {
+            assert_eq!(rig.volume.tree.resolve(root, b"log").is_some(), level == 8, "level {level}");
+        }
     }
 }
 
