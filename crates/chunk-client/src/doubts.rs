@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use catena_os::collections::HashMap;
 use catena_os::{clock, thread};
 use catena_types::{Chain, ChainId, ChainVersion, ChunkId, Era, Feature, Operation};
+use catena_wire::manager::{Request, Response};
 use catena_wire::meta::{DoubtQuery, Verdict, VolumeId};
 
 use crate::deadline::Backoff;
@@ -24,6 +25,7 @@ use crate::write::Change;
 use crate::{ChunkClient, Deadline, Error, Outcome, Piece, Shared, read};
 
 const MAX_CLEARED: usize = 1 << 17;
+const MANAGER_TIMEOUT: Duration = Duration::from_secs(1);
 const PAUSE_WHEN_OUTDATED: Duration = Duration::from_millis(50);
 const MIN_INQUIRY_PAUSE: Duration = Duration::from_millis(100);
 const MAX_INQUIRY_PAUSE: Duration = Duration::from_secs(2);
@@ -70,6 +72,19 @@ impl ChunkClient {
     /// A doubt covers only its own chain, so a copy of such bytes should stay there.
     pub fn may_come_into_doubt(&self, chain: ChainId) -> bool {
         self.0.table.view().rolled_back.contains_key(&chain)
+    }
+
+    /// Whether a drive that has yet to be merged may have a newer copy of a chunk that the chain last wrote at `written`. A merge
+    /// keeps the newest version, so any write to the chunk destroys that copy. True if the manager cannot be asked.
+    pub fn may_have_newer_copy(&self, chain: ChainId, chunk: ChunkId, written: ChainVersion) -> bool {
+        if !self.may_come_into_doubt(chain) {
+            return false;
+        }
+        let request = Request::Rollbacks(VolumeId::of(chunk.inode).0.into(), vec![chain]);
+        match self.manager().call_blocking(&request, MANAGER_TIMEOUT, clock::now() + MANAGER_TIMEOUT) {
+            Ok(Response::Rollbacks(told)) => told.iter().any(|it| written < it.newer_copies_before),
+            _ => true,
+        }
     }
 
     /// The chains that withhold reads, each with its latest known version.

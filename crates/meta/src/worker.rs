@@ -1,4 +1,10 @@
 //! Carries out a volume's jobs on the chains.
+//!
+//! Invariants:
+//! - While a drive that is away may have a newer copy of a chunk, only a program's write gives that chunk a new version or
+//!   replaces it. A merge keeps the newest version, so a trim for anyone else would destroy the good copy.
+//! - No trim or copy touches a chunk that lacks some of its file's bytes. The loss is on record under that chunk's identifier,
+//!   and a returning drive can only bring the bytes back there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,7 +18,7 @@ use catena_types::{
     Stripe,
 };
 
-use crate::volume::{Job, JobError, Work};
+use crate::volume::{Job, JobError, Purpose, Work};
 
 /// Longer than a chain's failover. A job that times out lets the volume decide again, for example on another
 /// chain.
@@ -93,6 +99,18 @@ fn concatenate(records: &[Bytes]) -> Bytes {
     buffer.freeze()
 }
 
+/// The state of a file's last chunk.
+enum Tail {
+    Absent,
+    /// It has lost some of a dense file's bytes.
+    Short,
+    /// A drive that is away may have a newer copy, which may be longer too.
+    MustStay,
+    /// It may have bytes past the end of the file.
+    Dirty,
+    Trimmed,
+}
+
 struct Worker<'a> {
     chunks: &'a ChunkClient,
     arbiter: &'a (dyn Arbiter + Sync),
@@ -151,10 +169,18 @@ impl Worker<'_> {
             return Err(JobError::FencedOneCopy);
         }
         let Some((index, place, keep)) = trim else { return Ok(Layout::default()) };
-        let operation = Operation::Patch { patch: Patch { keep, offset: 0, length: 0 }, create: false };
-        match self.patch(index, place, operation, &Payload::default()) {
-            // A lost chunk has no stray bytes, and must not make the rest of the file unreadable.
-            Err(Error::Refused { refusal: Refusal::Absent, .. }) => Ok(Layout::default()),
+        let outcome = match self.examine_tail(place.chain, place.chunk(self.job.inode, index), keep) {
+            Ok(Tail::Absent) if self.job.decides_proposal => return Ok(Layout::default()),
+            Ok(Tail::Absent | Tail::Short) => return Err(JobError::Untrimmable),
+            Ok(Tail::MustStay) => return Err(JobError::Deferred),
+            Ok(Tail::Trimmed) => Ok(()),
+            Ok(Tail::Dirty) => {
+                let patch = Patch { keep, offset: 0, length: 0 };
+                self.patch(index, place, Operation::Patch { patch, create: false }, &Payload::default())
+            }
+            Err(error) => Err(error),
+        };
+        match outcome {
             // Whatever was on an abandoned chain must read as lost, so it is taken to have been there.
             Ok(()) | Err(Error::Abandoned(_)) => Ok(Layout::from_iter([Run::single(index, place)])),
             Err(error) => Err(match self.classify(&error) {
@@ -163,6 +189,24 @@ impl Worker<'_> {
                 other => other,
             }),
         }
+    }
+
+    /// Looks at the chunk inside which the file ends, after `length` bytes. No write to it may be in flight.
+    fn examine_tail(&self, chain: ChainId, chunk: ChunkId, length: u32) -> Result<Tail, Error> {
+        let outcomes = self.on_chain(chain, false, |deadline| {
+            self.chunks.read(&mut [Piece::new(chain, chunk, 0, &mut [])], deadline)
+        })?;
+        let Outcome::Filled { version, chunk_length, .. } = outcomes[0] else { return Ok(Tail::Absent) };
+        if FilePart::of(self.job.dense_size, chunk.index, true).lacks_bytes(chunk_length, length) {
+            return Ok(Tail::Short);
+        }
+        Ok(match (self.chunks.may_have_newer_copy(chain, chunk, version.chain), self.job.purpose) {
+            (true, Purpose::Upkeep) => Tail::MustStay,
+            // The other copy may be longer, and a merge would bring its end into the gap.
+            (true, Purpose::Growth) => Tail::Dirty,
+            (false, _) if chunk_length > length => Tail::Dirty,
+            (false, _) => Tail::Trimmed,
+        })
     }
 
     /// Once the job has waited in vain for a second copy, one is enough if readers are waiting too.
@@ -186,20 +230,25 @@ impl Worker<'_> {
 
     fn copy(&self, chain: ChainId, frozen: ChunkId, length: u32) -> Result<Layout, JobError> {
         let (index, mut bytes) = (frozen.index, Buffer::new(length as usize));
-        let outcome = self.on_chain(chain, false, |deadline| {
-            self.chunks.read(&mut [Piece::new(chain, frozen, 0, &mut bytes)], deadline)
-        });
+        let outcome = match self.examine_tail(chain, frozen, length) {
+            Ok(Tail::Absent | Tail::Short) => return Err(JobError::Untrimmable),
+            Ok(Tail::MustStay) => return Err(JobError::Deferred),
+            Ok(Tail::Dirty | Tail::Trimmed) => self.on_chain(chain, false, |deadline| {
+                self.chunks.read(&mut [Piece::new(chain, frozen, 0, &mut bytes)], deadline)
+            }),
+            Err(error) => Err(error),
+        };
         let stored_bytes = match outcome.as_deref() {
             Ok(&[Outcome::Filled { bytes, .. }]) => bytes,
             // A lost chunk must go on reading as lost, and must not keep writers from the rest of the file.
-            Ok(_) | Err(Error::Abandoned(_)) => {
+            Err(Error::Abandoned(_)) => {
                 return Ok(Layout::from_iter([Run::single(
                     index,
                     Place { generation: self.job.epoch.0, chain },
                 )]));
             }
             // The copies that are away may have a longer chunk.
-            Err(Error::InDoubt { .. }) => return Err(JobError::Untrimmable),
+            Ok(_) | Err(Error::InDoubt { .. }) => return Err(JobError::Untrimmable),
             Err(Error::Corrupt { .. }) => {
                 let is_trimmed = self.ends_within(chain, frozen, length)?;
                 return Err(if is_trimmed { JobError::LostBlock } else { JobError::Untrimmable });

@@ -51,6 +51,8 @@ pub enum Feature {
     Preallocations,
     /// A file whose dirty tail cannot be trimmed may have an owner. An earlier client would grow it over those bytes.
     OwnedDirtyTails,
+    /// Meta may grant a file with a dirty tail that it could trim. An earlier client cannot ask for the trim.
+    DeferredTrims,
     /// The manager records rollbacks, and meta when each file was last written, so that bytes which may be old give an
     /// error. An earlier client would read them.
     Doubts,
@@ -115,6 +117,7 @@ impl Feature {
             Self::LostRanges | Self::ChunkLimits | Self::ChunksKeptForBackups => FormatLevel(4),
             Self::StoredSyncStates | Self::StoredSilences | Self::Preallocations => FormatLevel(4),
             Self::OwnedDirtyTails => FormatLevel(4),
+            Self::DeferredTrims => FormatLevel(8),
             Self::Doubts => FormatLevel(5),
             Self::NamedWitnesses => FormatLevel(5),
             Self::SkippedVersions | Self::PrevailingJoiners | Self::MarkedAnnouncements => FormatLevel(6),

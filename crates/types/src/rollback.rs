@@ -93,6 +93,10 @@ pub struct ChainRollbacks {
     pub version: ChainVersion,
     /// Oldest first.
     pub rollbacks: Vec<Rollback>,
+    /// A drive that has yet to be merged may have a newer copy of any chunk that was last written before this version. Since
+    /// protocol version 12.
+    #[serde(default)]
+    pub newer_copies_before: ChainVersion,
 }
 
 /// One rollback of a chain, for one volume.

@@ -98,11 +98,11 @@ def lose_for_a_while(lab: Lab, writes: Callable[[], object]) -> None:
     trust_older_copies(lab)
 
 
-def write_beside(lab: Lab, name: str, prefix: str = "beside") -> str:
+def write_beside(lab: Lab, name: str, prefix: str = "beside", mount: int = 0) -> str:
     """Writes new files until one is on this file's chain, and returns its name."""
     chain = lab.chain(name)["chain"]
     for number in itertools.count():
-        write_file(lab.path(0, other := f"{prefix}-{number}"), b"beside")
+        write_file(lab.path(mount, other := f"{prefix}-{number}"), b"beside")
         if lab.chain(other)["chain"] == chain:
             return other
 

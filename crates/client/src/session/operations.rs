@@ -86,6 +86,7 @@ pub fn is_programs_change(operation: &Operation) -> bool {
         | CheckLosses { .. }
         | ListLosses { .. }
         | CheckDoubts { .. }
+        | TrimTail { .. }
         | AwaitFollowers { .. }
         | ListOmissions { .. } => false,
     }
@@ -134,6 +135,7 @@ pub fn changes_nothing(operation: &Operation) -> bool {
             | AwaitFence { .. }
             | Sync { .. }
             | CheckDoubts { .. }
+            | TrimTail { .. }
             | ListOmissions { .. }
             | SetAppender { .. }
             | SetWriter { .. }

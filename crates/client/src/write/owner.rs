@@ -345,7 +345,7 @@ impl Core {
         .map(drop)
     }
 
-    /// Gives up an ownership with a dirty tail, so that meta tries the trim again. Fails if the call `has_asked` already.
+    /// Gives up an ownership with a dirty tail, and has meta trim it. Fails if the call `has_asked` already.
     pub(super) fn ask_for_trim(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
@@ -353,9 +353,14 @@ impl Core {
         has_asked: &mut bool,
     ) -> Result<()> {
         if std::mem::replace(has_asked, true) {
-            return Err(Error::io("the file cannot grow, because a block of its last chunk is lost"));
+            return Err(Error::io("the file cannot grow, because its last chunk has lost bytes"));
         }
-        self.step_down(inode, state)
+        self.step_down(inode, state)?;
+        match Guard::unlocked(state, || inode.session.call(meta::Operation::TrimTail { inode: inode.id })) {
+            // The previous release trims before it grants the next lease.
+            Err(error) if !error.is_unsupported() => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Growing a file needs no new chunk, so its owner does not have to give it up for that.

@@ -115,9 +115,29 @@ impl Planner {
         let of_chain = |&chain: &ChainId| {
             let entries = self.rollbacks.get(&chain).into_iter().flat_map(|it| &it.entries);
             let version = self.table.get(chain)?.record.version;
-            Some(ChainRollbacks { chain, version, rollbacks: entries.map(of_volume).collect() })
+            let rollbacks = entries.map(of_volume).collect();
+            Some(ChainRollbacks {
+                chain,
+                version,
+                rollbacks,
+                newer_copies_before: self.newer_copies_before(chain),
+            })
         };
         chains.iter().filter_map(of_chain).collect()
+    }
+
+    /// See [`ChainRollbacks::newer_copies_before`].
+    fn newer_copies_before(&self, chain: ChainId) -> ChainVersion {
+        let Some(Rollbacks { entries, unverified }) = self.rollbacks.get(&chain) else {
+            return ChainVersion::default();
+        };
+        let is_any_away = unverified.is_some() || self.missing_copies(chain).any(|copies| !copies.is_empty());
+        match (unverified, entries.last()) {
+            // No version marks the moment at which the operator vouched for the members.
+            (Some(Unverified { is_vouched_for: true, .. }), _) => ChainVersion(u64::MAX),
+            (_, Some(last)) if is_any_away => last.at,
+            _ => ChainVersion::default(),
+        }
     }
 
     /// Gives each chain a version that announces a rollback later than the given version, so that clients ask meta about

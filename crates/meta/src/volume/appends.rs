@@ -654,7 +654,7 @@ impl Volume {
         self.recall_ranges_past_end(inode)?;
         self.await_reservations(inode, 0..u64::MAX)
             .map_err(|_| self.waiters.block_for(inode, Reason::Reservations))?;
-        self.share(inode)?;
+        self.share(inode, super::Purpose::Growth)?;
         let write_epoch = self.tree.write_epochs[&inode];
         if !write_epoch.sequenced {
             self.set_write_epoch(inode, WriteEpoch { sequenced: true, ..write_epoch });

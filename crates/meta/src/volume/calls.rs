@@ -389,6 +389,7 @@ impl Volume {
                 let loss = self.sync(waiter, *inode)?.loss_to_report(*known_loss);
                 return Ok(loss.map_or(Reply::Done, Reply::DroppedWrites));
             }
+            Operation::TrimTail { inode } => return self.trim_tail(*inode, client).map(|()| Reply::Done),
             Operation::CheckDoubts { inode, rollbacks, is_for_own_writes } => {
                 return self.check_doubts(waiter, *inode, rollbacks, *is_for_own_writes);
             }

@@ -370,7 +370,7 @@ impl Volume {
             || self.run_count(inode) > MAX_OWNED_RUNS;
         let keeps_dirty_tail = self.may_keep_dirty_tail(inode);
         if matches!(want, Want::Write | Want::WriteSlice) && is_for_sharing && !keeps_dirty_tail {
-            let epoch = self.share(inode)?;
+            let epoch = self.share(inode, self.purpose_of_write_leases())?;
             self.add_writer(inode, client);
             if is_slice_among_writers {
                 self.contention.record_slice(inode, self.now.moment);
@@ -379,7 +379,7 @@ impl Volume {
         }
         self.quiesce(inode, Some(client))?;
         if !keeps_dirty_tail {
-            self.repair(inode, Taint::DirtyTail)?;
+            self.repair_for(inode, Taint::DirtyTail, self.purpose_of_write_leases())?;
         }
         Ok(LeaseMode::Owned(self.own(inode, client, context.unsynced)))
     }

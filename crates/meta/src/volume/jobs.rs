@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::sabotage::Bug;
-use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Epoch, Feature, InodeId, Layout, Place};
+use catena_types::{CHUNK_BYTES, ChainId, ChunkId, ClientId, Epoch, Feature, InodeId, Layout, Place};
 use catena_wire::meta::Error;
 
 use super::queues::Reason;
@@ -28,7 +28,19 @@ pub struct Job {
     pub blocks_readers: bool,
     /// The file's chunks must hold every byte below this.
     pub dense_size: u64,
+    /// The chunk to trim is a proposal's, so it may never have been stored.
+    pub decides_proposal: bool,
+    pub purpose: Purpose,
     pub work: Work,
+}
+
+/// Why a file's last chunk is to be trimmed or copied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// A program is making the file longer. That is a write to its last chunk.
+    Growth,
+    /// Anything else. The chunk can stay as it is, at the price of [`JobError::Deferred`].
+    Upkeep,
 }
 
 /// What a [`Job`] does on the chains.
@@ -37,11 +49,11 @@ pub enum Work {
     /// Writes `records` one after another from `offset`, and makes sure that the chunks at `holes` exist. A
     /// chunk that `bound` lacks is created with the epoch as its generation, where it is `planned` if it is.
     Write { offset: u64, records: Vec<Bytes>, holes: BTreeSet<u64>, bound: Layout, planned: Layout },
-    /// Fences the chains, then truncates the chunk that `trim` gives by index, place and new length. The
-    /// result names that chunk unless it is absent.
+    /// Fences the chains, then truncates the chunk that `trim` gives by index, place and new length, if it is longer. The
+    /// result names that chunk unless it is a proposal's and absent.
     Repair { fence: Vec<ChainId>, trim: Option<(u64, Place, u32)> },
     /// Copies the first `length` bytes of a frozen chunk to a new chunk, with the epoch as its generation. The result
-    /// names the new chunk. If the frozen chunk is lost the new one is not created, so it reads as lost too.
+    /// names the new chunk. If the frozen chunk's chain is abandoned the new one is not created, so it reads as lost too.
     Copy { chain: ChainId, chunk: ChunkId, length: u32 },
 }
 
@@ -60,9 +72,12 @@ pub enum JobError {
     /// A frozen chunk cannot be copied because a block is lost, but it has no bytes to trim. So the file can have an
     /// owner, who may replace that block.
     LostBlock,
-    /// The file's chains are fenced, but its last chunk can be neither trimmed nor copied, because a block is lost or
-    /// the chunk is in doubt. The file can have an owner, who may replace those bytes but must not grow the file.
+    /// The file's chains are fenced, but its last chunk can be neither trimmed nor copied, because it has lost bytes or
+    /// is in doubt. The file can have an owner, who may replace those bytes but must not grow the file.
     Untrimmable,
+    /// The file's chains are fenced, and its last chunk is untouched, because a drive that is away may have a newer copy.
+    /// The file can have an owner, who must ask for the trim before it grows the file.
+    Deferred,
     /// A drive of one of the chains is full.
     NoSpace,
     /// A chunk is missing or corrupt, its chain was abandoned, or the write was refused as invalid.
@@ -153,7 +168,7 @@ impl Volume {
                     self.add_taint(inode, Taint::DirtyTail);
                 }
             }
-            (_, Err(JobError::Untrimmable)) => {
+            (_, Err(JobError::Untrimmable | JobError::Deferred)) => {
                 self.finish_proposal(inode, true);
                 self.set_needs_fence(inode, true);
                 self.change(Change::WriteEpoch { inode, write_epoch: None });
@@ -213,12 +228,37 @@ impl Volume {
         let planned = self.backlogs.get(&inode).map(|it| it.direct.planned().slice(written.clone()));
         let (bound, planned) = (file.layout.slice(written), planned.unwrap_or_default());
         let running = Running::Write { appends: records.len(), holes: holes.clone() };
-        self.start(inode, epoch, Work::Write { offset, records, holes, bound, planned }, running);
+        self.start(
+            inode,
+            epoch,
+            Purpose::Growth,
+            Work::Write { offset, records, holes, bound, planned },
+            running,
+        );
     }
 
     /// Succeeds once the file's taint is less than `intolerable`. Until then it recalls leases and starts a
     /// repair job.
     pub(super) fn repair(&mut self, inode: InodeId, intolerable: Taint) -> Attempt {
+        self.repair_for(inode, intolerable, Purpose::Upkeep)
+    }
+
+    /// For an owner that has given up a file with a dirty tail, so as to grow it.
+    pub(super) fn trim_tail(&mut self, inode: InodeId, client: ClientId) -> Attempt {
+        if !self.tree.file(inode)?.record.is_restored() && self.tree.taint(inode) == Taint::Clean {
+            return Ok(());
+        }
+        self.quiesce(inode, Some(client))?;
+        self.repair_for(inode, Taint::DirtyTail, Purpose::Growth)
+    }
+
+    /// The purpose of the repair that precedes a write lease. A client of an earlier release asks for a trim by asking for the lease.
+    pub(super) fn purpose_of_write_leases(&self) -> Purpose {
+        if self.tree.format_level.allows(Feature::DeferredTrims) { Purpose::Upkeep } else { Purpose::Growth }
+    }
+
+    /// As [`Self::repair`], for a caller that may be about to grow the file.
+    pub(super) fn repair_for(&mut self, inode: InodeId, intolerable: Taint, purpose: Purpose) -> Attempt {
         let needs_fence = self.tree.inodes[&inode].record.is_restored();
         if intolerable == Taint::DirtyTail && needs_fence && self.tree.taint(inode) == Taint::Clean {
             self.jobs.last_failure(inode)?;
@@ -230,15 +270,18 @@ impl Volume {
         }
         self.jobs.last_failure(inode)?;
         self.stop_writers(inode, &self.expired_mappers(inode))?;
-        self.start_repair(inode);
+        self.start_repair(inode, purpose);
         if self.jobs.is_busy(inode) { Err(self.waiters.block_for(inode, Reason::Job)) } else { Ok(()) }
     }
 
-    /// Whether the file's repair has just ended as [`JobError::Untrimmable`], so that it may get an owner as it is.
+    /// Whether the file's repair has just ended as [`JobError::Untrimmable`] or [`JobError::Deferred`], so that it may get an owner as it is.
     pub(super) fn may_keep_dirty_tail(&self, inode: InodeId) -> bool {
-        self.jobs.failure == Some((inode, JobError::Untrimmable))
-            && !self.tree.write_epochs.contains_key(&inode)
-            && self.tree.format_level.allows(Feature::OwnedDirtyTails)
+        let feature = match self.jobs.failure {
+            Some((failed, JobError::Untrimmable)) if failed == inode => Feature::OwnedDirtyTails,
+            Some((failed, JobError::Deferred)) if failed == inode => Feature::DeferredTrims,
+            _ => return false,
+        };
+        !self.tree.write_epochs.contains_key(&inode) && self.tree.format_level.allows(feature)
     }
 
     /// The chains that still lack a fence, if the file is suspect and can be read elsewhere.
@@ -249,12 +292,12 @@ impl Volume {
     /// Tries again to fence a file that has [unfenced chains](Self::unfenced_chains). Its readers may stay.
     pub(super) fn continue_repair(&mut self, inode: InodeId) {
         if self.unfenced_chains(inode).is_some() && !self.jobs.is_busy(inode) {
-            self.start_repair(inode);
+            self.start_repair(inode, Purpose::Upkeep);
         }
     }
 
     /// Starts the job that a tainted file needs, or clears the taint if it needs none.
-    fn start_repair(&mut self, inode: InodeId) {
+    fn start_repair(&mut self, inode: InodeId, purpose: Purpose) {
         let needs_fence = self.tree.inodes[&inode].record.is_restored();
         let size = self.tree.inodes[&inode].record.size;
         // Truncate now, while no client has the layout cached: readers may come back before the job ends.
@@ -262,7 +305,7 @@ impl Volume {
         let frozen = self.tree.frozen_boundary(inode);
         let fences_all = needs_fence || self.tree.taint(inode) == Taint::Suspect;
         if let Some(boundary) = frozen.filter(|_| !fences_all) {
-            return self.start_copy(inode, boundary);
+            return self.start_copy(inode, boundary, purpose);
         }
         let proposal = self.tree.proposals.get(&inode);
         let trim = match proposal {
@@ -285,7 +328,7 @@ impl Volume {
             return;
         }
         let epoch = self.next_epoch();
-        self.start(inode, epoch, Work::Repair { fence, trim }, Running::Repair);
+        self.start(inode, epoch, purpose, Work::Repair { fence, trim }, Running::Repair);
     }
 
     /// Records whether all the file's chains must be fenced, and its tail trimmed, before its next write, as after a
@@ -298,21 +341,22 @@ impl Volume {
 
     /// Trims the file's last chunk, which is frozen, by copying the bytes that it keeps. That needs no fence: nobody
     /// has been allowed to patch the frozen chunk, and no earlier writer knows of the copy.
-    fn start_copy(&mut self, inode: InodeId, (index, place): (u64, Place)) {
+    fn start_copy(&mut self, inode: InodeId, (index, place): (u64, Place), purpose: Purpose) {
         let (epoch, chunk) = (self.next_epoch(), self.tree.origins(inode).chunk(inode, place, index));
         let length = (self.tree.inodes[&inode].record.size % u64::from(CHUNK_BYTES)) as u32;
         let work = Work::Copy { chain: place.chain, chunk, length };
-        self.start(inode, epoch, work, Running::Copy { generation: epoch.0 });
+        self.start(inode, epoch, purpose, work, Running::Copy { generation: epoch.0 });
     }
 
-    fn start(&mut self, inode: InodeId, epoch: Epoch, work: Work, running: Running) {
+    fn start(&mut self, inode: InodeId, epoch: Epoch, purpose: Purpose, work: Work, running: Running) {
         self.record_end_of_rest(inode);
         // Only its trim shows whether a proposal's chunk exists.
-        let blocks_readers =
-            self.tree.taint(inode) == Taint::Suspect && !self.tree.proposals.contains_key(&inode);
+        let decides_proposal = self.tree.proposals.contains_key(&inode);
+        let blocks_readers = self.tree.taint(inode) == Taint::Suspect && !decides_proposal;
         let (frozen_below, dense_size) =
             (self.tree.frozen_below(inode), self.tree.inodes[&inode].dense_size());
-        let job = Job { inode, epoch, frozen_below, blocks_readers, dense_size, work };
+        let job =
+            Job { inode, epoch, frozen_below, blocks_readers, dense_size, decides_proposal, purpose, work };
         // A write may overlap the commit of the one before it: if that is lost, both lie past the size. A
         // trim destroys bytes, so the size that it trims to must be durable.
         let gate = match running {
@@ -348,6 +392,7 @@ impl Volume {
 fn reported(error: &JobError) -> Option<Error> {
     match error {
         JobError::Stalled | JobError::Unfenced(_) | JobError::Untrimmed | JobError::FencedOneCopy => None,
+        JobError::Deferred => None,
         JobError::NoSpace => Some(Error::NoSpace),
         JobError::Damaged | JobError::LostBlock | JobError::Untrimmable => Some(Error::Damaged),
     }

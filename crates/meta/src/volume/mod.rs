@@ -87,7 +87,7 @@ use catena_store::Batch;
 use catena_types::{Epoch, FormatLevel, InodeId, Layout, Moment};
 use catena_wire::meta::{Error, Reply, Request, Response, Serial, Timestamp, VolumeId};
 pub use garbage::GarbageCursor;
-pub use jobs::{Job, JobError, Work};
+pub use jobs::{Job, JobError, Purpose, Work};
 pub use room::Supply;
 pub use sessions::LEASE_EXPIRES_AFTER;
 pub use writing::indexes;

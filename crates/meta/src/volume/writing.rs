@@ -30,7 +30,7 @@ use catena_wire::meta::{
 use super::grants::MAX_OWNED_RUNS;
 use super::leases::Right;
 use super::queues::Reason;
-use super::{Attempt, AttemptError, Volume};
+use super::{Attempt, AttemptError, Purpose, Volume};
 use crate::tree::{Change, Taint, WriteEpoch};
 
 /// A shared write that needs a chunk bound gets this many more if the chunks before it are bound, as the file
@@ -131,7 +131,7 @@ impl Volume {
 
     /// Brings the file into a clean, shared write epoch. The caller must then keep it going, as a writer or
     /// by sequencing.
-    pub(super) fn share(&mut self, inode: InodeId) -> Attempt<Epoch> {
+    pub(super) fn share(&mut self, inode: InodeId, purpose: Purpose) -> Attempt<Epoch> {
         self.recall(inode, &[Right::Cached, Right::Owned], None)?;
         // Appends patch the chunks from the end of the file on. The repair leaves no frozen chunk there.
         if self.tree.has_frozen_chunk(inode, self.tree.end_index(inode)..u64::MAX) {
@@ -141,7 +141,7 @@ impl Volume {
             }
             self.add_taint(inode, Taint::DirtyTail);
         }
-        self.repair(inode, Taint::DirtyTail)?;
+        self.repair_for(inode, Taint::DirtyTail, purpose)?;
         self.shared.entry(inode).or_default();
         if let Some(write_epoch) = self.tree.write_epochs.get(&inode) {
             return Ok(write_epoch.epoch);
@@ -361,7 +361,9 @@ impl Volume {
     pub(super) fn resize(&mut self, inode: InodeId, size: u64) -> Attempt {
         let old_size = self.tree.inodes[&inode].record.size;
         if size > old_size {
-            return self.repair(inode, Taint::DirtyTail).map(|()| self.record_gap(inode, size));
+            return self
+                .repair_for(inode, Taint::DirtyTail, Purpose::Growth)
+                .map(|()| self.record_gap(inode, size));
         } else if size < old_size {
             self.check_quota_to_copy(inode, size)?;
         }

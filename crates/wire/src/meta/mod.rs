@@ -896,6 +896,12 @@ pub enum Operation {
         /// The user, who must own the directory or be root.
         requester: Requester,
     },
+    /// Cuts off a [dirty tail](InodeInfo::has_dirty_tail), for a writer that is about to grow the file. Fails with
+    /// [`Error::Damaged`] if the last chunk has lost bytes or is in doubt. Since protocol version 12.
+    TrimTail {
+        /// The file, which the caller no longer owns.
+        inode: InodeId,
+    },
 }
 
 impl Operation {

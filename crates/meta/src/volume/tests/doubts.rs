@@ -17,7 +17,12 @@ fn lose_a_file(rig: &mut Rig) -> DoubtQuery {
 
 fn tell(rig: &mut Rig, DoubtQuery { chain, version, .. }: DoubtQuery, is_undone: bool) {
     let rollbacks = vec![Rollback { at: version.last_rollback().unwrap(), current_until: 0, is_undone }];
-    rig.volume.learn_rollbacks(vec![ChainRollbacks { chain, version, rollbacks }]);
+    rig.volume.learn_rollbacks(vec![ChainRollbacks {
+        chain,
+        version,
+        rollbacks,
+        newer_copies_before: version,
+    }]);
     rig.settle();
 }
 

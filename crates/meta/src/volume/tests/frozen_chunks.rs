@@ -319,7 +319,12 @@ fn a_copy_whose_chain_is_rolled_back_before_it_is_bound_is_in_doubt() {
     let copy = copy_job(&mut rig, frozen, 4);
     let (chain, version) = (copy.chain, ChainVersion(1).next_rollback());
     let rollbacks = vec![Rollback { at: version, current_until: rig.volume.revision(), is_undone: false }];
-    rig.volume.learn_rollbacks(vec![ChainRollbacks { chain, version, rollbacks }]);
+    rig.volume.learn_rollbacks(vec![ChainRollbacks {
+        chain,
+        version,
+        rollbacks,
+        newer_copies_before: version,
+    }]);
     rig.finish(Ok([Run::single(1, copy)].into_iter().collect()));
     let verdict =
         rig.volume.judge(DoubtQuery { chain, version, chunk: copy.chunk(inode, 1), is_exact: true });

@@ -65,7 +65,12 @@ impl World {
 
     pub(super) fn tell_of_rollbacks(&mut self) {
         let Doubts { version, ref rollbacks, .. } = self.doubts;
-        let chains = CHAINS.map(|chain| ChainRollbacks { chain, version, rollbacks: rollbacks.clone() });
+        let chains = CHAINS.map(|chain| ChainRollbacks {
+            chain,
+            version,
+            rollbacks: rollbacks.clone(),
+            newer_copies_before: version,
+        });
         self.volume.learn_rollbacks(chains.into());
     }
 
