@@ -21,9 +21,10 @@ pub(crate) struct RollbackCounts {
 }
 
 impl Core {
-    /// Call it once this client's writes to the file are published.
+    /// For a `close` or a `syncfs`, once this client's writes to the file are published. The chunks that have been lost may
+    /// be the ones that it wrote.
     pub fn check_not_in_doubt(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
-        self.check_chunks(inode, state, true)
+        self.check_chunks(inode, state, false)
     }
 
     /// Unless the caller vouches only for its own writes, this also fails if the file is known to lack some of its bytes.

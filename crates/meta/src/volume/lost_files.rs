@@ -9,6 +9,9 @@ use super::Volume;
 use super::writing::indexes;
 use crate::tree::Change;
 
+/// The most inodes and runs that one tick looks at, give or take one file's.
+const CHECKED_PER_TICK: usize = 10_000;
+
 /// What a leader knows of the chains that the operator has declared lost.
 #[derive(Debug, Default)]
 pub struct Abandoned {
@@ -17,8 +20,9 @@ pub struct Abandoned {
     noticed: Epoch,
     /// The last search found a file with data on them.
     has_files: bool,
-    /// A file may have data on them that no search has seen.
-    needs_search: bool,
+    /// No live inode below this has data on them, and none at all if it is `None`. Unlike the search, which goes by names, this
+    /// misses no file that is renamed, has no name, or gets such a chunk later.
+    first_unchecked: Option<InodeId>,
 }
 
 impl Volume {
@@ -28,22 +32,39 @@ impl Volume {
 
     /// While this holds, clients ask about each file that they sync.
     pub(super) fn may_have_lost_files(&self) -> bool {
-        let Abandoned { chains, noticed, needs_search, .. } = &self.abandoned;
+        let Abandoned { chains, noticed, first_unchecked, .. } = &self.abandoned;
         let mut writers = self.tree.writers.iter().map(|(inode, _)| self.tree.write_epochs[inode].epoch);
-        self.has_lost_files() || *needs_search || !chains.is_empty() && writers.any(|epoch| epoch < *noticed)
+        self.has_lost_files()
+            || first_unchecked.is_some()
+            || !chains.is_empty() && writers.any(|epoch| epoch < *noticed)
     }
 
     /// Takes in the chain table's list, which only grows while this process runs.
     pub fn learn_abandoned_chains(&mut self, chains: Vec<ChainId>) {
         if chains.len() > self.abandoned.chains.len() {
             self.abandoned.chains.extend(chains);
-            (self.abandoned.noticed, self.abandoned.needs_search) = (self.next_epoch(), true);
+            (self.abandoned.noticed, self.abandoned.first_unchecked) = (self.next_epoch(), Some(InodeId(0)));
         }
     }
 
-    /// Call when chunks are published.
-    pub(super) fn note_if_abandoned(&mut self, chunks: &Layout) {
-        self.abandoned.needs_search |= self.is_on_abandoned_chain(chunks);
+    /// Call when a file gets these chunks.
+    pub(super) fn note_if_abandoned(&mut self, inode: InodeId, chunks: &Layout) {
+        if self.is_on_abandoned_chain(chunks) {
+            self.abandoned.first_unchecked =
+                Some(self.abandoned.first_unchecked.map_or(inode, |it| it.min(inode)));
+        }
+    }
+
+    /// Goes through the inodes, and stays at the first that has data on an abandoned chain.
+    pub(super) fn tick_abandoned_chains(&mut self) {
+        let Some(first) = self.abandoned.first_unchecked else { return };
+        let mut work = 0;
+        let stop = self.tree.inodes.iter_from(first).find(|(_, file)| {
+            let is_step_over = work >= CHECKED_PER_TICK;
+            work += 1 + file.layout.runs().len();
+            is_step_over || self.is_on_abandoned_chain(&file.layout)
+        });
+        self.abandoned.first_unchecked = stop.map(|(inode, _)| inode);
     }
 
     fn is_on_abandoned_chain(&self, chunks: &Layout) -> bool {
@@ -72,7 +93,6 @@ impl Volume {
         let is_found = !paths.is_empty();
         if is_found || next.is_none() {
             self.abandoned.has_files = is_found;
-            self.abandoned.needs_search &= chains.len() < self.abandoned.chains.len();
         }
         (is_found, next)
     }

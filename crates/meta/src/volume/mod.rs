@@ -434,6 +434,7 @@ impl Volume {
         self.tick_trims();
         self.tick_lost_chunks();
         self.tick_doubts();
+        self.tick_abandoned_chains();
         // Whatever waits for time to pass is simply attempted again. Of a queue, that is only the front.
         self.waiters.wake_all();
         self.waiters.wake_blocked();

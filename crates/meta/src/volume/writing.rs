@@ -334,7 +334,7 @@ impl Volume {
 
     /// Publishes chunks, and discards those that they replace.
     pub(super) fn bind(&mut self, inode: InodeId, bound: Layout) {
-        self.note_if_abandoned(&bound);
+        self.note_if_abandoned(inode, &bound);
         let layout = &self.tree.inodes[&inode].layout;
         // A chunk that is named again in its generation is not replaced. If it has moved, the writer discards the original.
         let replaced = |run: &Run| {

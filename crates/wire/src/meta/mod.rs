@@ -875,7 +875,7 @@ pub enum Operation {
         inode: InodeId,
         /// The versions of chains that have been rolled back, unless the volume is known to have heard of that.
         rollbacks: Vec<(ChainId, catena_types::ChainVersion)>,
-        /// The caller vouches only for its own writes, as a `close` does, so chunks that are known to be lost do not count.
+        /// The caller vouches only for its own writes, as a write with `O_SYNC` does, so chunks that are known to be lost do not count.
         #[serde(default)]
         is_for_own_writes: bool,
     },

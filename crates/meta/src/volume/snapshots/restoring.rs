@@ -52,6 +52,7 @@ impl Volume {
             *record = Record { size, accessed, modified, has_xattrs, detail, ..*record }
         });
         if !layout.is_empty() {
+            self.note_if_abandoned(inode, &layout);
             self.change(Change::Origins { inode, origins: Some(origins) });
             self.change(Change::Layout { inode, unbound: 0..0, bound: layout });
         }

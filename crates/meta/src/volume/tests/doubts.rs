@@ -70,3 +70,21 @@ fn a_chunk_that_is_being_created_for_writers_who_have_left_is_in_doubt() {
     rig.finish(Ok(created));
     assert!(matches!(rig.volume.judge(query), Ok(Verdict::InDoubt { .. })));
 }
+
+#[test]
+fn a_search_that_has_missed_a_file_on_an_abandoned_chain_does_not_end_the_checks() {
+    let mut rig = Rig::new();
+    let chains = striped(0..1, 1).chains();
+    rig.volume.learn_abandoned_chains(chains.clone());
+    rig.pass(2 * TICK);
+    assert!(!rig.volume.may_have_lost_files());
+    let inode = rig.make_written("file", 4096);
+    assert_eq!(rig.volume.tree.inodes[&inode].layout.chains(), chains);
+    // The last page of a search that had passed the file before it got its chunk.
+    assert_eq!(rig.volume.search_abandoned_chains(&[ChainId(u32::MAX)], None), (false, None));
+    rig.pass(2 * TICK);
+    assert!(rig.volume.may_have_lost_files());
+    rig.volume.truncate(inode, 0);
+    rig.pass(2 * TICK);
+    assert!(!rig.volume.may_have_lost_files());
+}
