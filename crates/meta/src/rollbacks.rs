@@ -63,20 +63,16 @@ async fn inspect_for_ever(term: &Arc<Term>) {
 /// Finds out which of the chunks that syncs and renames wait for are in doubt or missing. A chain that does not answer is left for the next time.
 fn inspect(term: &Arc<Term>) {
     let ((began, sites), arbiter) = (term.with_volume(Volume::begin_inspections), OwnVolume(term));
-    let inspect = |&((chain, chunk), length): &(_, Option<u32>)| {
+    let inspect = |&site @ (chain, chunk): &_| {
         let deadline = Deadline::within(TIMEOUT).judged_by(&arbiter);
-        match term.chunks.read(&mut [Piece::new(chain, chunk, 0, &mut [])], deadline) {
-            Ok(outcomes) => {
-                let is_whole = |length| matches!(outcomes[0], Outcome::Filled { chunk_length, .. } if chunk_length >= length);
-                Some(((chain, chunk), !length.is_none_or(is_whole)))
-            }
-            Err(Error::InDoubt { .. } | Error::Corrupt { .. } | Error::Abandoned(_)) => {
-                Some(((chain, chunk), true))
-            }
+        match term.chunks.read(&mut [Piece::new(chain, chunk, 0, &mut [])], deadline).as_deref() {
+            Ok(&[Outcome::Filled { chunk_length, .. }]) => Some((site, Some(chunk_length))),
+            Ok(_) => Some((site, Some(0))),
+            Err(Error::InDoubt { .. } | Error::Corrupt { .. } | Error::Abandoned(_)) => Some((site, None)),
             Err(_) => None,
         }
     };
-    let by_chain = Vec::from_iter(sites.chunk_by(|one, next| one.0.0 == next.0.0));
+    let by_chain = Vec::from_iter(sites.chunk_by(|one, next| one.0 == next.0));
     let found =
         in_parallel(&by_chain, INSPECTING_THREADS, |sites| Vec::from_iter(sites.iter().map_while(inspect)));
     term.with_volume(|volume| volume.end_inspections(began, found.into_iter().flatten()));

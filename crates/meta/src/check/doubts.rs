@@ -1,8 +1,8 @@
 //! Finds the chunks that their chains hold intact, and that readers are refused all the same: those in doubt, and the short
 //! chunks of dense files.
 //!
-//! A chunk is *short* if it lacks some of a dense file's bytes between two states of the volume, and those show that the file
-//! was not written in between. For a frozen chunk, the earlier state is enough.
+//! A chunk is *short* if it lacks some of a dense file's bytes between two states of the volume, and those show that the chunk
+//! was not cut and filled again in between. For a frozen chunk, the earlier state is enough.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -11,14 +11,14 @@ use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Epoch, FilePart, InodeId, Plac
 use catena_wire::meta::VolumeId;
 use catena_wire::storage::ChunkCopy;
 
-use crate::tree::{Inode, LastWrite, Tree};
+use crate::tree::{LastWrite, Tree, WritePattern};
 
 /// What the volumes' first states say about the contents of chunks.
 #[derive(Default)]
 pub struct Contents {
     /// Only for the volumes that have doubts.
     trees: BTreeMap<VolumeId, Tree>,
-    /// The size of each dense file that is not being written.
+    /// The size of each dense file. Its chunks hold every byte below that, even while it is being written.
     dense: HashMap<InodeId, (u64, LastWrite)>,
     /// By their creator: the frozen chunks of dense files, in snapshots or restored from them, each with the size of its file.
     frozen: HashMap<InodeId, Vec<(Run, u64)>>,
@@ -26,13 +26,17 @@ pub struct Contents {
 
 impl Contents {
     pub fn add(&mut self, volume: VolumeId, tree: Tree) {
-        let at_rest =
-            tree.inodes.iter().filter_map(|(inode, file)| Some((inode, at_rest(&tree, inode, file)?)));
-        self.dense.extend(at_rest);
-        self.add_frozen(&tree);
+        self.add_sizes(&tree);
         if tree.doubts.count() > 0 {
             self.trees.insert(volume, tree);
         }
+    }
+
+    /// Enough for finding short chunks.
+    pub fn add_sizes(&mut self, tree: &Tree) {
+        let dense = tree.inodes.iter().filter(|(_, file)| file.last_write.is_dense());
+        self.dense.extend(dense.map(|(inode, file)| (inode, (file.record.size, file.last_write))));
+        self.add_frozen(tree);
     }
 
     fn add_frozen(&mut self, tree: &Tree) {
@@ -93,21 +97,22 @@ impl Contents {
         })
     }
 
-    /// For a chunk that looked short before the volume's state was `later`.
-    pub fn is_short(
-        &self,
-        later: &Tree,
-        chain: ChainId,
-        ChunkId { inode, generation, index }: ChunkId,
-    ) -> bool {
+    /// For a copy that looked short before the volume's state was `later`.
+    pub fn is_short(&self, later: &Tree, chain: ChainId, copy: &ChunkCopy) -> bool {
+        let ChunkId { inode, generation, index } = copy.chunk;
         later.inodes.get(&inode).is_some_and(|file| {
-            at_rest(later, inode, file).as_ref() == self.dense.get(&inode)
+            self.can_judge(later, inode)
                 && file.layout.place(index) == Some(Place { generation, chain })
+                && FilePart::of(file.dense_size(), index, true).lacks_bytes(copy.length, CHUNK_BYTES)
         })
     }
-}
 
-fn at_rest(tree: &Tree, inode: InodeId, file: &Inode) -> Option<(u64, LastWrite)> {
-    let is_at_rest = file.last_write.is_dense() && !tree.write_epochs.contains_key(&inode);
-    is_at_rest.then_some((file.record.size, file.last_write))
+    /// False if one of the file's chunks may have been cut and filled again since the first state. That takes a trim, which ends
+    /// a write epoch.
+    pub fn can_judge(&self, later: &Tree, inode: InodeId) -> bool {
+        self.dense.get(&inode).zip(later.inodes.get(&inode)).is_none_or(|((_, first), file)| {
+            first.revision() == file.last_write.revision()
+                || file.last_write.pattern() == WritePattern::AppendOnly
+        })
+    }
 }

@@ -31,8 +31,9 @@ use catena_wire::storage::ChunkCopy;
 use serde::Serialize;
 
 use self::copies::{Inspector, Scan};
-use self::doubts::Contents;
+pub(crate) use self::doubts::Contents;
 pub(crate) use self::expected::Expected;
+use self::losses::EarlierLosses;
 pub use self::losses::Losses;
 use self::state::{ChunkStatus, VolumeState};
 use crate::restore::Image;
@@ -152,10 +153,9 @@ struct Results {
     damaged: BTreeMap<Flaw, BTreeSet<ChunkId>>,
     contents: Contents,
     /// The chunks that looked short.
-    short: Vec<Suspect>,
+    short: Vec<(ChainId, ChunkCopy)>,
     missing: Vec<Suspect>,
-    /// The volumes that have lost chunks on record.
-    with_losses: BTreeSet<VolumeId>,
+    earlier_losses: BTreeMap<VolumeId, EarlierLosses>,
 }
 
 impl Check<'_> {
@@ -167,7 +167,7 @@ impl Check<'_> {
             state.flaws().into_iter().for_each(|(flaw, inode)| _ = results.find(flaw, inode));
             let lost = state.tree.chunks_with_lost_bytes();
             lost.into_iter().for_each(|chunk| results.add_chunk(Flaw::Missing, chunk));
-            results.with_losses.extend((!state.tree.lost_chunks.is_empty()).then_some(volume));
+            results.earlier_losses.insert(volume, EarlierLosses::of(&state.tree));
             expected.add(&state.tree);
             results.report.inodes += state.tree.inodes.len() as u64;
             results.contents.add(volume, state.tree);
@@ -212,8 +212,8 @@ impl Check<'_> {
             (Vec::from_iter(all.filter(|&it| self.covers(it, results))), AtomicUsize::new(0));
         let (inspector, progress, contents) = (self.inspector(), self.progress, &results.contents);
         let scans = in_parallel(&chains, THREADS, |&chain| {
-            let (mut scan, mut in_doubt, [mut unnamed, mut lost, mut short]) =
-                (Scan::default(), Vec::new(), [const { Vec::new() }; 3]);
+            let (mut scan, mut in_doubt, mut short, [mut unnamed, mut lost]) =
+                (Scan::default(), Vec::new(), Vec::new(), [const { Vec::new() }; 2]);
             let see = |copy: &ChunkCopy| {
                 let suspect = (chain, copy.chunk);
                 if expected.see(chain, copy.chunk) {
@@ -221,17 +221,17 @@ impl Check<'_> {
                         contents.is_in_doubt(chain, copy).then(|| (suspect, contents.bytes_past_end(copy))),
                     );
                     lost.extend(contents.is_short_and_frozen(copy).then_some(suspect));
-                    short.extend(contents.looks_short(copy).then_some(suspect));
+                    short.extend(contents.looks_short(copy).then_some((chain, *copy)));
                 } else {
                     unnamed.push(suspect);
                 }
             };
             let outcome = inspector.scan(chain, &mut scan, see);
             progress(format!("{} of {} chains", done.fetch_add(1, Relaxed) + 1, chains.len()));
-            (chain, scan, in_doubt, [unnamed, lost, short], outcome)
+            (chain, scan, in_doubt, short, [unnamed, lost], outcome)
         });
         let mut all_unnamed = Vec::new();
-        for (chain, scan, in_doubt, [unnamed, lost, short], outcome) in scans {
+        for (chain, scan, in_doubt, short, [unnamed, lost], outcome) in scans {
             results.report.chunks += scan.chunks;
             results.report.copies += scan.copies;
             results.report.copies_with_crcs += scan.copies_with_crcs;
@@ -258,17 +258,20 @@ impl Check<'_> {
         mut unnamed: Vec<Suspect>,
         results: &mut Results,
     ) -> Result<()> {
-        let short = Vec::from_iter(results.short.extract_if(.., |it| VolumeId::of(it.1.inode) == volume));
-        if [&unseen, &unnamed, &short].iter().all(|it| it.is_empty())
+        let short =
+            Vec::from_iter(results.short.extract_if(.., |it| VolumeId::of(it.1.chunk.inode) == volume));
+        if unseen.is_empty()
+            && unnamed.is_empty()
+            && short.is_empty()
             && results.inodes_of(volume).is_empty()
-            && !results.with_losses.contains(&volume)
+            && results.earlier_losses[&volume].is_empty()
         {
             return Ok(());
         }
         let mut state = self.state(volume)?;
-        for (chain, chunk) in short {
-            if results.contents.is_short(&state.tree, chain, chunk) {
-                results.add_short((chain, chunk));
+        for (chain, copy) in short {
+            if results.contents.is_short(&state.tree, chain, &copy) {
+                results.add_short((chain, copy.chunk));
             }
         }
         unnamed
@@ -289,7 +292,9 @@ impl Check<'_> {
         results.add_paths(volume, &state);
         let is_complete = self.depth != Depth::ChainsInDoubt && results.report.unchecked.is_empty();
         let missing = results.missing.extract_if(.., |it| VolumeId::of(it.1.inode) == volume);
-        results.report.losses.insert(volume, Losses::new(&state.tree, missing, is_complete));
+        let earlier = &results.earlier_losses[&volume];
+        let losses = Losses::new(&state.tree, earlier, &results.contents, missing, is_complete);
+        results.report.losses.insert(volume, losses);
         Ok(())
     }
 

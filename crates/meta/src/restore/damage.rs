@@ -2,6 +2,7 @@
 //!
 //! - A chunk that has been deleted needs no record: reading it is an error.
 //! - A chunk that has been cut short lacks some bytes. The file's record lists those as lost.
+//! - A dense file's chunk that was short before the backup counts as missing, since a returning drive may yet fill it.
 //! - A chunk that has been overwritten is in doubt.
 //!
 //! Each chunk says when it was last [changed in place](InPlaceChange), so none of this is a guess.
@@ -15,7 +16,7 @@ use catena_types::{
 };
 use catena_wire::storage::ChunkCopy;
 
-use crate::tree::{Cause, Change, Doubt, Tree, WritePattern};
+use crate::tree::{Cause, Change, Doubt, Inode, Tree, WritePattern};
 
 /// A generation that no chunk has, so that reading a chunk bound to it is an error.
 const LOST_GENERATION: u64 = 0;
@@ -77,6 +78,35 @@ impl BackupTime {
 }
 
 impl Damage {
+    /// Adds the `short` chunks of the files that are about to lose their density, and would then read as zeros there. Returns the
+    /// other short chunks that `all` lacks.
+    pub fn add_short(
+        all: &mut Vec<Self>,
+        short: Vec<(ChainId, ChunkCopy)>,
+        tree: &Tree,
+    ) -> Vec<(ChainId, ChunkId)> {
+        let known = BTreeSet::from_iter(all.iter().filter(|it| !it.lost.is_empty()).map(|it| it.chunk));
+        let cut_files = BTreeSet::from_iter(known.iter().map(|chunk| chunk.inode));
+        let mut others = Vec::new();
+        for (chain, ChunkCopy { chunk, length, .. }) in
+            short.into_iter().filter(|it| !known.contains(&it.1.chunk))
+        {
+            let is_named = |file: &&Inode| {
+                file.layout.place(chunk.index) == Some(Place { generation: chunk.generation, chain })
+            };
+            match cut_files.get(&chunk.inode).and_then(|inode| tree.inodes.get(inode)).filter(is_named) {
+                Some(file) => {
+                    let start = chunk.index * u64::from(CHUNK_BYTES);
+                    let end = FilePart::of(file.record.size, chunk.index, false).length;
+                    let lost = start + u64::from(length)..start + u64::from(end);
+                    all.push(Self { chain, chunk, lost, is_overwritten: false });
+                }
+                None => others.push((chain, chunk)),
+            }
+        }
+        others
+    }
+
     pub fn record_all(mut all: Vec<Self>, tree: &mut Tree) {
         all.sort_by_key(|it| it.chunk);
         for of_file in all.chunk_by(|one, next| one.chunk.inode == next.chunk.inode) {

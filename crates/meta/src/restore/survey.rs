@@ -11,7 +11,7 @@ use catena_wire::meta::{Name, VolumeId};
 use catena_wire::storage::ChunkCopy;
 
 use super::damage::{BackupTime, Damage, open_doubt};
-use crate::check::Expected;
+use crate::check::{Contents, Expected};
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER};
 use crate::tree::{Change, Tree};
 use crate::worker::in_parallel;
@@ -46,12 +46,16 @@ pub async fn record_damage(
     chunks: &ChunkClient,
 ) -> Result<Vec<Name>> {
     learn_rollbacks(tree, era, guard, chunks).await?;
-    let survey = Survey { tree, volume: guard.volume, backup, chunks, expected: Expected::of(tree) };
-    let Found { changed, in_doubt } = survey
+    let mut contents = Contents::default();
+    contents.add_sizes(tree);
+    let survey =
+        Survey { tree, volume: guard.volume, backup, chunks, expected: Expected::of(tree), contents };
+    let Found { mut changed, in_doubt, short } = survey
         .search_all()
         .context("the volume's old store is refused from now on, so repeat the restore")?;
 
-    let missing = survey.expected.unseen();
+    let mut missing = survey.expected.unseen();
+    missing.extend(Damage::add_short(&mut changed, short, tree));
     let mut damaged = BTreeSet::from_iter(missing.iter().map(|&(_, chunk)| chunk));
     damaged.extend(changed.iter().map(|it| it.chunk));
     damaged.extend(in_doubt);
@@ -111,6 +115,7 @@ struct Survey<'a> {
     backup: &'a BackupTime,
     chunks: &'a ChunkClient,
     expected: Expected,
+    contents: Contents,
 }
 
 #[derive(Default)]
@@ -118,21 +123,24 @@ struct Found {
     changed: Vec<Damage>,
     /// The chunks that were in doubt at the backup already, or that a later rollback concerns.
     in_doubt: Vec<ChunkId>,
+    /// The chunks that lack some of a dense file's bytes, whenever they lost them.
+    short: Vec<(ChainId, ChunkCopy)>,
 }
 
 impl Survey<'_> {
     fn search_all(&self) -> Result<Found> {
         let mut all = Found::default();
-        for Found { changed, in_doubt } in on_every_chain(self.chunks, |chain| self.search(chain))? {
+        for Found { changed, in_doubt, short } in on_every_chain(self.chunks, |chain| self.search(chain))? {
             all.changed.extend(changed);
             all.in_doubt.extend(in_doubt);
+            all.short.extend(short);
         }
         Ok(all)
     }
 
     /// Notes the chain's chunks as seen, and returns those that are damaged.
     fn search(&self, chain: ChainId) -> Result<Found, Error> {
-        let mut in_doubt = Vec::new();
+        let (mut in_doubt, mut short) = (Vec::new(), Vec::new());
         let mut after = Some(ChunkId { inode: self.volume.root(), ..ChunkId::default() });
         let (mut unrecorded, mut changed) = (Vec::<ChunkCopy>::new(), Vec::new());
         let damage = |copy: &ChunkCopy, change| self.backup.damage(self.tree, chain, copy, change);
@@ -149,6 +157,11 @@ impl Survey<'_> {
                     if self.tree.verdict(chain, copy.chunk).doubts(copy.version.chain, copy.length) {
                         in_doubt.push(copy.chunk);
                     }
+                    if self.contents.is_short_and_frozen(&copy)
+                        || self.contents.is_short(self.tree, chain, &copy)
+                    {
+                        short.push((chain, copy));
+                    }
                     match copy.in_place_change.and_then(|change| damage(&copy, change)) {
                         Some(found) => changed.push(found),
                         None => unrecorded.extend(self.backup.predates_records.then_some(copy)),
@@ -160,6 +173,6 @@ impl Survey<'_> {
                 }
             }
         }
-        Ok(Found { changed, in_doubt })
+        Ok(Found { changed, in_doubt, short })
     }
 }

@@ -1,5 +1,8 @@
 //! The chunks that a restore or a check found lost. Reads do not need these rows: they let the status, syncs and renames tell of
 //! the loss until the files have been deleted or replaced.
+//!
+//! A row names a chunk and not a file, so it covers the snapshots and the restored copies that share the chunk. That is sound
+//! because nothing copies a chunk that lacks some of its file's bytes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -32,10 +35,10 @@ impl Tree {
         }))
     }
 
-    /// Whether a row says that the chunk lacks bytes which its file's record does not list.
-    pub fn is_missing(&self, chunk: ChunkId) -> bool {
-        let mut rows = self.lost_chunks.range(ChunkId { index: 0, ..chunk }..=chunk);
-        rows.next_back().is_some_and(|(_, lost)| chunk.index < lost.end && !lost.is_partial)
+    /// The first chunk and the end of the row which says that this chunk lacks bytes that its file's record does not list.
+    pub fn row_of_missing(&self, chunk: ChunkId) -> Option<(ChunkId, u64)> {
+        let (&first, lost) = self.lost_chunks.range(ChunkId { index: 0, ..chunk }..=chunk).next_back()?;
+        (chunk.index < lost.end && !lost.is_partial).then_some((first, lost.end))
     }
 
     /// The indexes of all such chunks that have this chunk's creator and generation.

@@ -38,6 +38,8 @@ pub struct Totals {
     pub garbage_chunks: u64,
     /// In the chunks that only snapshots keep.
     pub retained_bytes: u64,
+    /// The live files and the preserved versions whose records list [lost bytes](Record::lost).
+    pub damaged_records: u64,
 }
 
 impl Inode {
@@ -128,7 +130,10 @@ impl Totals {
         let widest = runs.iter().map(|run| run.stripe.stored_length() as u64).max();
         let layout = widest
             .map_or(0, |chains| LAYOUT_BYTES + CHAIN_BYTES * chains + RUN_BYTES * (runs.len() as u64 - 1));
-        Self::of_row(INODE_BYTES + layout, detail)
+        Self {
+            damaged_records: u64::from(!record.lost().is_empty()),
+            ..Self::of_row(INODE_BYTES + layout, detail)
+        }
     }
 
     pub(super) fn of_entry(link: &Link) -> Self {
@@ -155,6 +160,7 @@ impl AddAssign for Totals {
         self.record_bytes = self.record_bytes.wrapping_add(other.record_bytes);
         self.garbage_chunks = self.garbage_chunks.wrapping_add(other.garbage_chunks);
         self.retained_bytes = self.retained_bytes.wrapping_add(other.retained_bytes);
+        self.damaged_records = self.damaged_records.wrapping_add(other.damaged_records);
     }
 }
 
@@ -164,5 +170,6 @@ impl SubAssign for Totals {
         self.record_bytes = self.record_bytes.wrapping_sub(other.record_bytes);
         self.garbage_chunks = self.garbage_chunks.wrapping_sub(other.garbage_chunks);
         self.retained_bytes = self.retained_bytes.wrapping_sub(other.retained_bytes);
+        self.damaged_records = self.damaged_records.wrapping_sub(other.damaged_records);
     }
 }

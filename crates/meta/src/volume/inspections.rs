@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catena_types::{ChainId, ChainVersion, ChunkId, Epoch, InodeId};
+use catena_types::{ChainId, ChainVersion, ChunkId, Epoch, FilePart, InodeId};
 use catena_wire::meta::{Error, Reply, Serial, Verdict};
 
 use super::leases::Right;
@@ -22,10 +22,9 @@ pub type Site = (ChainId, ChunkId);
 #[derive(Debug, Default)]
 pub struct Inspections {
     wanted: BTreeSet<Site>,
-    /// Those whose lengths the inspections under way are checking.
-    measured: BTreeSet<ChunkId>,
-    /// When each chunk's last inspection began, and whether it found the chunk in doubt or missing.
-    found: BTreeMap<Site, (Serial, bool)>,
+    under_way: BTreeSet<Site>,
+    /// When each chunk's last inspection began, and how many bytes it found there. `None` if the chunk is in doubt or unreadable.
+    found: BTreeMap<Site, (Serial, Option<u32>)>,
 }
 
 impl Tree {
@@ -100,7 +99,7 @@ impl Volume {
         };
         let found = &self.doubt_state.inspections.found;
         let is_intact = |site: &Site| {
-            found.get(site).is_some_and(|&(began, is_in_doubt)| began.0 > noticed.0 && !is_in_doubt)
+            found.get(site).is_some_and(|&(began, length)| began.0 > noticed.0 && length.is_some())
         };
         self.has_writer(inode)
             && (self.tree.writers_of(inode).any(has_unpublished)
@@ -131,15 +130,18 @@ impl Volume {
         let (found, noticed) = (&self.doubt_state.inspections.found, self.tree.doubts.last_noticed());
         let is_in_doubt = |site: &Site| match *found.get(site)? {
             // The chunk may have been replaced after an earlier inspection.
-            (began, true) => (began > waiter.arrived).then_some(true),
-            (began, false) => (began.0 > noticed.0).then_some(false),
+            (began, None) => (began > waiter.arrived).then_some(true),
+            (began, Some(_)) => (began.0 > noticed.0).then_some(false),
         };
-        // A missing chunk may have returned since an earlier inspection, which may not have checked its length either.
-        let is_missing = |site: &Site| found.get(site).filter(|it| it.0 > waiter.arrived).map(|it| it.1);
+        // A missing chunk may have returned since an earlier inspection. A file may end before the loss, unlike its snapshot.
+        let is_missing = |file: InodeId, site @ (_, chunk): &Site| {
+            let needed = FilePart::of(self.tree.inodes[&file].record.size, chunk.index, false).length;
+            found.get(site).filter(|it| it.0 > waiter.arrived).map(|&(_, length)| length < Some(needed))
+        };
         let (mut bad, mut unknown) = (Vec::new(), Vec::new());
         for &file in files {
             let concerned = self.tree.concerned_chunks(file).into_iter().map(|it| (it, is_in_doubt(&it)));
-            let missing = self.tree.missing_chunks(file).into_iter().map(|it| (it, is_missing(&it)));
+            let missing = self.tree.missing_chunks(file).into_iter().map(|it| (it, is_missing(file, &it)));
             let sites = Vec::from_iter(concerned.chain(missing.filter(|_| counts_lost)));
             if counts_lost && self.has_lost_bytes_for_good(file)
                 || sites.iter().any(|(_, is_bad)| *is_bad == Some(true))
@@ -157,34 +159,35 @@ impl Volume {
         Err(self.wait_for_time())
     }
 
-    /// Whether a call waits for [`Self::begin_inspections`].
+    /// Call it when the file has been written or cut, so that the status forgets a loss which has ended.
+    pub(super) fn inspect_missing_chunks(&mut self, inode: InodeId) {
+        self.doubt_state.inspections.wanted.extend(self.tree.missing_chunks(inode));
+    }
+
+    /// Whether there is work for [`Self::begin_inspections`].
     pub fn wants_inspections(&self) -> bool {
         !self.doubt_state.inspections.wanted.is_empty()
     }
 
-    /// The chunks that calls are waiting for, and the serial to pass to [`Self::end_inspections`]. A chunk that is on record as
-    /// missing comes with the length that it must have.
-    pub fn begin_inspections(&mut self) -> (Serial, Vec<(Site, Option<u32>)>) {
-        let began = self.next_serial();
-        let with_length = |&site @ (_, chunk): &Site| {
-            (site, self.tree.is_missing(chunk).then(|| self.tree.published_length(chunk).unwrap_or(0)))
-        };
-        let sites = Vec::from_iter(self.doubt_state.inspections.wanted.iter().map(with_length));
-        let measured = sites.iter().filter(|(_, length)| length.is_some()).map(|&((_, chunk), _)| chunk);
-        self.doubt_state.inspections.measured = measured.collect();
-        (began, sites)
+    /// The chunks to inspect, and the serial to pass to [`Self::end_inspections`].
+    pub fn begin_inspections(&mut self) -> (Serial, Vec<Site>) {
+        let (began, inspections) = (self.next_serial(), &mut self.doubt_state.inspections);
+        inspections.under_way.clone_from(&inspections.wanted);
+        (began, Vec::from_iter(inspections.wanted.iter().copied()))
     }
 
-    /// Takes whether each chunk is in doubt or missing. Calls ask again for those that are left out.
-    pub fn end_inspections(&mut self, began: Serial, found: impl IntoIterator<Item = (Site, bool)>) {
-        let (found, inspections) = (Vec::from_iter(found), &mut self.doubt_state.inspections);
-        let is_back =
-            |&&((_, chunk), is_bad): &&(Site, bool)| !is_bad && inspections.measured.contains(&chunk);
+    /// Takes how many bytes each chunk has, or `None` if it is in doubt or unreadable. Calls ask again for those that are left out.
+    pub fn end_inspections(&mut self, began: Serial, found: impl IntoIterator<Item = (Site, Option<u32>)>) {
+        let found = Vec::from_iter(found);
+        let is_back = |&&((_, chunk), length): &&(Site, Option<u32>)| {
+            self.tree.row_of_missing(chunk).is_some()
+                && length >= self.tree.published_length(chunk).or(Some(0))
+        };
         let intact = found.iter().filter(is_back).map(|&((_, chunk), _)| chunk).collect();
         self.forget_losses_of(&intact);
         let inspections = &mut self.doubt_state.inspections;
-        inspections.found.extend(found.into_iter().map(|(site, is_bad)| (site, (began, is_bad))));
-        inspections.wanted.clear();
+        inspections.found.extend(found.into_iter().map(|(site, length)| (site, (began, length))));
+        inspections.wanted = &inspections.wanted - &std::mem::take(&mut inspections.under_way);
         if let AttemptError::Wait(parked_on) = self.wait_for_time() {
             self.waiters.wake(parked_on);
         }

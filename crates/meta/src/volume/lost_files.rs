@@ -27,7 +27,7 @@ pub struct Abandoned {
 
 impl Volume {
     pub(super) fn has_lost_files(&self) -> bool {
-        self.abandoned.has_files || !self.tree.lost_chunks.is_empty()
+        self.abandoned.has_files || !self.tree.lost_chunks.is_empty() || self.tree.totals.damaged_records > 0
     }
 
     /// While this holds, clients ask about each file that they sync.
@@ -109,12 +109,14 @@ impl Volume {
         }
     }
 
-    /// Removes the rows of missing chunks that have all been found intact, as after a merge with a returning drive.
+    /// Removes the rows whose chunks have all been found intact or are no longer used, as after a merge with a returning drive,
+    /// a rewrite or a truncation.
     pub(super) fn forget_losses_of(&mut self, intact: &BTreeSet<ChunkId>) {
-        let rows =
-            BTreeMap::from_iter(intact.iter().filter_map(|it| Some((*it, *self.tree.lost_chunks.get(it)?))));
-        for (first, LostChunk { end, is_partial }) in rows {
-            if !is_partial && (first.index..end).all(|index| intact.contains(&ChunkId { index, ..first })) {
+        let rows = BTreeMap::from_iter(intact.iter().filter_map(|&it| self.tree.row_of_missing(it)));
+        for (first, end) in rows {
+            let is_whole =
+                |chunk| intact.contains(&chunk) || self.tree.published_length(chunk).unwrap_or(0) == 0;
+            if (first.index..end).all(|index| is_whole(ChunkId { index, ..first })) {
                 self.change(Change::LostChunk { chunk: first, lost: None });
             }
         }

@@ -25,6 +25,9 @@ impl Volume {
                     (true, None) if !Bug::LastWriteUnrecorded.is_on() => self.record_end(inode),
                     _ => {}
                 }
+                if write_epoch.is_none() {
+                    self.inspect_missing_chunks(inode);
+                }
                 // Only an owner's commit says what was written.
                 if write_epoch.is_some_and(|it| !it.owned || it.taint != Taint::Clean) {
                     self.mark_as_overwritten(inode);

@@ -372,6 +372,7 @@ impl Volume {
         }
         self.cut_followed_sizes(inode, size);
         self.truncate_gaps(inode, size);
+        self.inspect_missing_chunks(inode);
         self.truncate(inode, size);
         if !self.tree.inodes[&inode].record.lost().is_empty() {
             self.update(inode, |record| {

@@ -77,7 +77,7 @@ impl World {
     pub(super) fn check_doubts(&mut self) {
         if self.volume.wants_inspections() {
             let (began, sites) = self.volume.begin_inspections();
-            self.volume.end_inspections(began, sites.into_iter().map(|(site, _)| (site, false)));
+            self.volume.end_inspections(began, sites.into_iter().map(|site| (site, Some(CHUNK_BYTES))));
         }
         let (tree, doubts) = (self.standby.tree(), &mut self.doubts);
         self.chains.learn_sizes(tree);
