@@ -2,9 +2,10 @@
 
 import os
 
-from harness import MIB, attempt, eventually, expect, in_thread, read_file, wait_until, write_file
+import pytest
+from harness import MIB, Mapping, attempt, eventually, expect, in_thread, read_file, wait_until, write_file
 from harness.lab import Lab
-from harness.older_copies import lose_for_a_while
+from harness.older_copies import OTHERS, bring_back_diverged, diverge, lose_for_a_while
 
 
 def test_an_older_copy_that_was_down_is_no_heir_of_the_drive_with_the_lost_writes(lab: Lab) -> None:
@@ -30,3 +31,42 @@ def test_an_older_copy_that_was_down_is_no_heir_of_the_drive_with_the_lost_write
     lab.do("start", "storage-1")
     expect(not read.result(60), "the overwritten bytes are read")
     expect(eventually(lambda: attempt(read_file, there) == new), "the write does not come back")
+
+
+@pytest.mark.parametrize("merge", ["automatic", "ordered"])
+def test_a_merge_drops_the_old_bytes_that_a_host_has_cached(lab: Lab, merge: str) -> None:
+    lab.up(mounts=3)
+    (tree := lab.path(0, "tree")).mkdir()
+    sizes = {"page": 3000, "large": MIB}
+
+    def write_all(letter: bytes) -> None:
+        for name, size in sizes.items():
+            write_file(tree / name, letter * size, 0)
+
+    write_all(b"A")
+    lose_for_a_while(lab, lambda: (write_all(b"N"), lab.catena("snapshot", "create", tree, "daily")))
+    if merge == "ordered":
+        diverge(lab, "tree/page")
+    wait_until(lambda: lab.admin("accept", "--path", "/tree", check=False).status == 0, "they are accepted")
+    names = [f"{directory}/{name}" for directory in ("tree", "tree/.snapshots/daily") for name in sizes]
+    files = [os.open(lab.path(1, name), os.O_RDONLY) for name in names]
+    mappings = [Mapping(file, 1, writable=False) for file in files]
+
+    def letters() -> bytes:
+        """Through mappings, old descriptors and new ones. An open may drop the pages, so it comes last."""
+        mapped = b"".join(it.load(0, 1) for it in mappings)
+        read = b"".join(os.pread(file, 1, 0) for file in files)
+        return mapped + read + b"".join(read_file(lab.path(1, name))[:1] for name in names)
+
+    assert letters() == b"A" * 12
+    if merge == "ordered":
+        bring_back_diverged(lab, "tree/page", *OTHERS)
+    else:
+        lab.each("start", *OTHERS)
+
+    def is_merged() -> bool:
+        lab.admin("lost-writes", "--merge", check=False)
+        return all(attempt(read_file, lab.path(2, name), 0, 1) == b"N" for name in names)
+
+    wait_until(is_merged, "another host reads the recovered bytes", 60)
+    expect(eventually(lambda: letters() == b"N" * 12), f"the first host reads {letters()!r}")

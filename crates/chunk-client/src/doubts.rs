@@ -11,7 +11,7 @@
 //!
 //! A chain that withholds reads after a power cut serves a chunk only if the volume says that it is *settled* there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use catena_os::collections::HashMap;
@@ -61,6 +61,11 @@ impl ChunkClient {
     /// Rises whenever this client learns of a rollback.
     pub fn rollbacks_seen(&self) -> u64 {
         self.0.table.view().rollbacks_seen
+    }
+
+    /// The chains whose chunks a rollback or a merge may have changed since the last call. No lease is recalled for that.
+    pub fn take_outdated_chains(&self) -> BTreeSet<ChainId> {
+        self.0.table.take_outdated_chains()
     }
 
     /// The chains that have ever been rolled back, each with its latest known version.

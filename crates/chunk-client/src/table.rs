@@ -52,6 +52,8 @@ pub struct View {
     /// The version of each chain that has ever been rolled back.
     pub rolled_back: BTreeMap<ChainId, ChainVersion>,
     pub rollbacks_seen: u64,
+    /// The chains whose chunks a rollback or a merge may have changed, until the caches have taken note.
+    pub outdated: BTreeSet<ChainId>,
     pub abandoned: BTreeSet<ChainId>,
     /// The version of each chain that withholds reads.
     pub withholding: BTreeMap<ChainId, ChainVersion>,
@@ -103,7 +105,9 @@ impl View {
         }
         *self.by_copies.entry(row.copies()).or_default() += 1;
         if let Some(rollback) = row.version().last_rollback() {
-            self.rollbacks_seen += u64::from(self.rolled_back.insert(id, row.version()) < Some(rollback));
+            let known = self.rolled_back.insert(id, row.version());
+            self.rollbacks_seen += u64::from(known < Some(rollback));
+            self.outdated.extend(row.version().outdates_caches_from(known.unwrap_or_default()).then_some(id));
         }
         self.abandoned.extend(row.is_abandoned().then_some(id));
         match row.withholds_reads() {
@@ -193,6 +197,13 @@ impl Table {
             is_wanted,
         });
         Self { task: task::spawn(follower.clone().run()), follower }
+    }
+
+    pub fn take_outdated_chains(&self) -> BTreeSet<ChainId> {
+        if self.view().outdated.is_empty() {
+            return BTreeSet::new();
+        }
+        std::mem::take(&mut self.follower.view.write().outdated)
     }
 
     pub fn manager(&self) -> &LeaderClient<Manager> {

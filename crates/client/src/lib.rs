@@ -44,6 +44,7 @@ mod lease;
 mod locks;
 mod lost_locks;
 mod maintenance;
+mod merges;
 mod names;
 mod piece;
 #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]

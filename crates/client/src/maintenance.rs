@@ -38,6 +38,7 @@ impl Core {
             self.data.grow_for_stuck_jobs();
             self.inodes.invalidator.grow_for_stuck_jobs();
             self.drop_pages_of_expired_sessions();
+            self.drop_outdated_caches();
             self.inodes.watched().into_iter().for_each(|inode| self.maintain_inode(inode, now));
             for file in self.handles.all() {
                 self.data.record_finished_runs(&mut file.inode.state.lock().data, None, now);

@@ -5,6 +5,9 @@
 //! write, and so shows whether the chunk is from before the rollback.
 //!
 //! A restore *announces* its doubts with a leap too. That is to an odd multiple if the chain has never been rolled back.
+//!
+//! A merge may change chunks that hosts have cached, and takes no lease. It makes a smaller leap, to a multiple of 2^20, at which
+//! hosts drop what they have cached from the chain.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +17,7 @@ use crate::heartbeat::{Lineage, VolumeLineages};
 use crate::{Chain, ChainId, ChainVersion, Era, TargetId};
 
 const ROLLBACK_STEP: u64 = 1 << 32;
+const MERGE_STEP: u64 = 1 << 20;
 
 impl ChainVersion {
     /// The version at which the chain was last rolled back, if it ever was.
@@ -36,6 +40,17 @@ impl ChainVersion {
     /// Whether the last leap was to such a version. It means nothing for a leap that an earlier release has made.
     pub fn is_only_announced(self) -> bool {
         self.0 & ROLLBACK_STEP != 0
+    }
+
+    /// This version, or a later one that announces a merge. No merge passes for a rollback.
+    pub fn announcing_merge(self) -> Self {
+        let leap = Self(self.0.next_multiple_of(MERGE_STEP));
+        if leap.0 / ROLLBACK_STEP == self.0 / ROLLBACK_STEP { leap } else { self }
+    }
+
+    /// Whether the chain's chunks may have changed since an `earlier` version, although no host wrote them.
+    pub fn outdates_caches_from(self, earlier: Self) -> bool {
+        self.last_rollback().is_some() && self.0 / MERGE_STEP > earlier.0 / MERGE_STEP
     }
 }
 
@@ -127,6 +142,16 @@ mod tests {
             assert!(announced > version && announced.last_rollback() == Some(announced));
             assert!(announced.next_announcement() > announced && announced.is_only_announced());
             assert!(!rollback.is_only_announced() && !announced.next_rollback().is_only_announced());
+        }
+    }
+
+    #[test]
+    fn a_merge_outdates_caches_and_is_no_rollback() {
+        let rollback = ChainVersion(1).next_rollback();
+        let (before, next) = (ChainVersion(rollback.0 + 7), ChainVersion(rollback.0 + 8));
+        assert!(!next.outdates_caches_from(before) && next.announcing_merge().outdates_caches_from(before));
+        for version in [next, ChainVersion(rollback.0 + ROLLBACK_STEP - 1)] {
+            assert_eq!(version.announcing_merge().last_rollback(), Some(rollback));
         }
     }
 }

@@ -260,9 +260,17 @@ impl Planner {
             at
         } else if is_announced || is_first_vouched_for {
             next.version.next_announcement()
+        } else if self.is_merge_behind_leases(next) {
+            self.version_after(next).announcing_merge()
         } else {
             self.version_after(next)
         }
+    }
+
+    /// Whether a copy becomes a member that may have writes without which the chain has been serving reads.
+    fn is_merge_behind_leases(&self, next: &ChainRecord) -> bool {
+        next.version.last_rollback().is_some()
+            && next.members.iter().any(|it| self.table[next.id].record.is_unreconciled(it.target))
     }
 
     fn add_resumption(&self, next: &ChainRecord, rollbacks: &mut Rollbacks, resumption: Resumption) {

@@ -1,7 +1,7 @@
 //! Lets the kernel cache what is in snapshots: names, absent names, attributes, listings and pages.
 //!
 //! A view never changes, and its number is never used again. So its FUSE node is simply that number, and the mount
-//! keeps no record of the node: nothing will ever be invalidated, and nothing must be recovered after a crash.
+//! keeps no record of the node: only a merge of a chain invalidates anything, and nothing must be recovered after a crash.
 //!
 //! The entry `.snapshots/NAME` is in a live directory, so the kernel looks it up each time. If the name is used again,
 //! it leads to other nodes.
@@ -48,7 +48,8 @@ impl Adapter {
     /// the rest, it returns a short count and no error, which the caller would take for the end of the file.
     pub(super) fn view_open_flags(&self, inode: InodeId) -> Result<u32> {
         let uses_pages = self.is_one_page_view(inode)?;
-        Ok(abi::FOPEN_KEEP_CACHE | abi::FOPEN_NOFLUSH | if uses_pages { 0 } else { abi::FOPEN_DIRECT_IO })
+        let keep = if self.client.keep_view_pages(inode) { abi::FOPEN_KEEP_CACHE } else { 0 };
+        Ok(keep | abi::FOPEN_NOFLUSH | if uses_pages { 0 } else { abi::FOPEN_DIRECT_IO })
     }
 
     pub(super) fn is_one_page_view(&self, inode: InodeId) -> Result<bool> {
