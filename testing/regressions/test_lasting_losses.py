@@ -103,3 +103,25 @@ def test_the_status_reports_lost_bytes_that_only_a_snapshot_has(lab: Lab) -> Non
     expect(not eventually(lambda: not reports_lost_files(lab), 6), "the snapshot's loss is not reported")
     lab.catena("snapshot", "delete", tree, "daily")
     expect(eventually(lambda: not reports_lost_files(lab), 60), "a deleted snapshot is reported")
+
+
+def test_a_damaged_file_neither_stops_a_snapshots_restore_nor_replaces_a_good_one(lab: Lab) -> None:
+    lab.up("--etcd", cache_mib=0)
+    (step := lab.path(0, "tree/step")).mkdir(parents=True)
+    for name in "damaged", "intact":
+        write_file(step / name, OLD)
+    os.link(step / "damaged", step / "link")
+    back_up(lab)
+    os.truncate(step / "damaged", 10)
+    os.truncate(step / "damaged", 11)
+    assert restore(lab)
+    assert lab.catena("snapshot", "create", step.parent, "daily", check=False).status in (0, 6)
+    write_file(step / "damaged", NEW)
+    write_file(step / "intact", NEW)
+    for destination, names in (lab.path(0, "copy"), ["intact"]), (step, ["damaged", "intact", "link"]):
+        source = step.parent / ".snapshots/daily/step"
+        done = lab.catena("snapshot", "restore", "--replace", source, destination, check=False)
+        expect(done.status == 6 and f"{source}/damaged" in done.stderr, f"it says {done.stderr}")
+        expect(sorted(os.listdir(destination)) == names, f"it leaves {os.listdir(destination)}")
+        expect_contents(destination / "intact", OLD)
+    expect_contents(step / "damaged", NEW)

@@ -12,7 +12,7 @@ use serde::Serialize;
 use crate::terminal::{plural, printable};
 
 /// As `catena status` exits when data is lost.
-const INCOMPLETE: u8 = 6;
+pub const INCOMPLETE: u8 = 6;
 
 /// A snapshot's incomplete files.
 #[derive(Serialize)]

@@ -4,19 +4,22 @@
 //! half a tree. Only a regular file's contents need a request to the mount. The rest is ordinary system calls, for which
 //! the kernel checks the caller's permissions.
 //!
+//! A file that lacks bytes is left out and named, so that it replaces no good file and holds up no other.
+//!
 //! Root may be restoring in a directory whose owner is hostile, and can replace any live name with a symbolic link at any
 //! time. So once their [paths](super::paths) are resolved, the snapshot's root and the destination are each opened once,
 //! following no link, and used by descriptor.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown, symlink};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_client::{SNAPSHOTS_DIRECTORY, SnapshotInfo};
@@ -25,6 +28,7 @@ use rustix::fs::{
     Access, AtFlags, CWD, FileType, Mode, RenameFlags, Timespec, Timestamps, XattrFlags, access, lgetxattr,
     llistxattr, lsetxattr, mkdirat, mknodat, openat, renameat_with, unlinkat, utimensat,
 };
+use rustix::io::Errno;
 use rustix::process::{fchdir, geteuid};
 
 use super::omissions::{self, Incomplete};
@@ -72,12 +76,21 @@ struct Plan {
     replace: bool,
 }
 
+/// What a plan has done.
+#[derive(Default)]
+struct Restored {
+    names: usize,
+    /// The sources that were left out because they lack bytes.
+    damaged: Vec<PathBuf>,
+}
+
 /// One name that is being restored.
 struct Item {
     source: PathBuf,
     /// Relative to the staging directory.
     staged: PathBuf,
     metadata: Metadata,
+    is_removed: AtomicBool,
 }
 
 pub fn run(options: &Options) -> Result<ExitCode> {
@@ -96,8 +109,17 @@ pub fn run(options: &Options) -> Result<ExitCode> {
             format!(" {} existed and stayed unchanged; --replace would replace them.", plural(kept, "file"))
         }
     };
-    say(format!("Restored {} to {}.{kept}", plural(restored as u64, "file"), show(&destination)))?;
-    Ok(omissions::report(snapshot.incomplete))
+    say(format!("Restored {} to {}.{kept}", plural(restored.names as u64, "file"), show(&destination)))?;
+    for source in &restored.damaged {
+        let path = snapshot.root_path.join(source.strip_prefix(snapshot.descriptor_path())?);
+        _ = writeln!(
+            io::stderr(),
+            "{} was left out, because some of its bytes are lost or in doubt",
+            show(&path)
+        );
+    }
+    let status = omissions::report(snapshot.incomplete);
+    Ok(if restored.damaged.is_empty() { status } else { omissions::INCOMPLETE.into() })
 }
 
 impl OpenSnapshot {
@@ -201,16 +223,17 @@ impl Plan {
         Ok(())
     }
 
-    /// Returns the number of names restored. Changes the working directory.
-    fn carry_out(&self) -> Result<usize> {
+    /// Changes the working directory.
+    fn carry_out(&self) -> Result<Restored> {
         if self.moves.is_empty() {
-            return Ok(0);
+            return Ok(Restored::default());
         }
         let top = open_below(CWD, &self.top)
             .with_context(|| format!("cannot reach {} without following a symbolic link", show(&self.top)))?;
         let name = format!(".catena-restore-{:x}", std::time::UNIX_EPOCH.elapsed()?.as_nanos());
         enter_new_directory(&top, &name).with_context(|| format!("cannot write in {}", show(&self.top)))?;
-        let outcome = self.stage().and_then(|count| self.move_into_place(&top).map(|()| count));
+        let outcome =
+            self.stage().and_then(|staged| self.move_into_place(&top, &staged.damaged).map(|()| staged));
         if let Err(error) =
             empty_directory(Path::new(".")).and_then(|()| Ok(unlinkat(&top, &name, AtFlags::REMOVEDIR)?))
         {
@@ -219,27 +242,36 @@ impl Plan {
         outcome
     }
 
-    fn stage(&self) -> Result<usize> {
+    fn stage(&self) -> Result<Restored> {
         let mut items = Vec::new();
         for (number, (source, _)) in self.moves.iter().enumerate() {
             make_directories(source.clone(), number.to_string().into(), &mut items)?;
         }
         let (directories, others): (Vec<_>, Vec<_>) = items.iter().partition(|item| item.metadata.is_dir());
         let mut first_names = HashMap::new();
-        let (inodes, links): (Vec<&Item>, Vec<&Item>) = others.into_iter().partition(|item| {
+        let (mut inodes, mut links): (Vec<&Item>, Vec<&Item>) = others.into_iter().partition(|item| {
             *first_names.entry(item.metadata.ino()).or_insert(&item.staged) == &item.staged
         });
         in_parallel(&inodes, Item::create)?;
+        in_parallel(&inodes, Item::remove_if_damaged)?;
+        let is_removed = |item: &&&Item| item.is_removed.load(Relaxed);
+        let removed = HashSet::<u64>::from_iter(inodes.iter().filter(is_removed).map(|it| it.metadata.ino()));
+        let is_damaged = |item: &mut &Item| removed.contains(&item.metadata.ino());
+        let damaged = inodes.extract_if(.., is_damaged).chain(links.extract_if(.., is_damaged));
+        let damaged = Vec::from_iter(damaged.map(|item| item.source.clone()));
         in_parallel(&links, |item| fs::hard_link(first_names[&item.metadata.ino()], &item.staged))?;
         // Each needs its parent to be still searchable.
         in_parallel(&inodes, Item::copy_attributes)?;
         directories.iter().rev().try_for_each(|item| item.attempt(Item::copy_attributes))?;
-        Ok(items.len())
+        Ok(Restored { names: items.len() - damaged.len(), damaged })
     }
 
-    fn move_into_place(&self, top: &OwnedFd) -> Result<()> {
+    fn move_into_place(&self, top: &OwnedFd, left_out: &[PathBuf]) -> Result<()> {
+        let left_out = HashSet::<&PathBuf>::from_iter(left_out);
         let flags = if self.replace { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
-        for (number, (_, destination)) in self.moves.iter().enumerate() {
+        for (number, (_, destination)) in
+            self.moves.iter().enumerate().filter(|(_, it)| !left_out.contains(&it.0))
+        {
             rename_below(Path::new(&number.to_string()), top, destination, flags).with_context(|| {
                 format!(
                     "stopped at {}, after {number} of {}",
@@ -266,8 +298,8 @@ fn enter_new_directory(parent: &OwnedFd, name: &str) -> Result<()> {
 fn make_directories(source: PathBuf, staged: PathBuf, items: &mut Vec<Item>) -> Result<()> {
     let mut waiting = vec![(source, staged)];
     while let Some((source, staged)) = waiting.pop() {
-        let item =
-            Item { metadata: source.symlink_metadata().with_context(|| show(&source))?, source, staged };
+        let metadata = source.symlink_metadata().with_context(|| show(&source))?;
+        let item = Item { source, staged, metadata, is_removed: AtomicBool::new(false) };
         if item.metadata.is_dir() {
             item.attempt(|item| DirBuilder::new().mode(0o700).create(&item.staged))?;
             for entry in item.attempt(|item| fs::read_dir(&item.source))? {
@@ -322,9 +354,25 @@ impl Item {
         work(self).with_context(|| show(&self.source))
     }
 
+    /// A sync fails for the same files as a rename does.
+    fn remove_if_damaged(&self) -> io::Result<()> {
+        if !self.metadata.is_file() {
+            return Ok(());
+        }
+        match File::open(&self.staged).and_then(|file| file.sync_all()) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                self.is_removed.store(true, Relaxed);
+                fs::remove_file(&self.staged)
+            }
+            // The copy has its original's mode, which may not let its new owner read it. Its rename still checks it.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     /// For anything but a directory.
     fn create(&self) -> io::Result<()> {
-        let Self { source, staged, metadata } = self;
+        let Self { source, staged, metadata, .. } = self;
         match FileType::from_raw_mode(metadata.mode()) {
             FileType::RegularFile => {
                 let parent =
