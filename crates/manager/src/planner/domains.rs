@@ -39,13 +39,14 @@ pub(super) fn warnings<'a>(servers: impl Iterator<Item = &'a ServerRecord>) -> i
     })
 }
 
-/// A name's runs of letters and of digits, without case, punctuation, spaces or leading zeros.
+/// A name's words and numbers, without case, spaces, punctuation or leading zeros. A separator counts only between two numbers.
 fn words(name: &str) -> Vec<String> {
     let letters = Vec::from_iter(name.to_lowercase().chars());
     let kind = |letter: &char| (letter.is_alphanumeric(), letter.is_numeric());
-    let runs =
-        letters.chunk_by(|left, right| kind(left) == kind(right)).filter(|run| run[0].is_alphanumeric());
-    runs.map(|run| run.iter().skip_while(|&&letter| letter == '0').collect()).collect()
+    let runs = letters.chunk_by(|left, right| kind(left) == kind(right));
+    let runs = Vec::from_iter(runs.filter(|run| run[0].is_alphanumeric()));
+    let words = runs.chunk_by(|left, right| !left[0].is_numeric() && !right[0].is_numeric());
+    words.map(|word| word.concat().into_iter().skip_while(|&letter| letter == '0').collect()).collect()
 }
 
 #[cfg(test)]
@@ -59,7 +60,9 @@ mod tests {
         {
             assert_eq!(words(slip), words("rack-1"), "{slip:?}");
         }
-        for (one, other) in [("r1-12", "r11-2"), ("rack-1", "rack-10"), ("rack-0", "rack"), ("a-bc", "ab-c")]
+        assert_eq!(words("RackA"), words("rack-a"));
+        for (one, other) in
+            [("r1-12", "r11-2"), ("rack-1", "rack-10"), ("rack-0", "rack"), ("rack-a", "rack-b")]
         {
             assert_ne!(words(one), words(other));
         }
