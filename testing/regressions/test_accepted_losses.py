@@ -22,9 +22,9 @@ def reports_lost_files(lab: Lab) -> bool:
     return any(it["name"] == "files_lost" for it in wait_until(lab.status, "a manager leads")["conditions"])
 
 
-def lose_an_append(lab: Lab, kept: bytes, *options: str) -> None:
+def lose_an_append(lab: Lab, kept: bytes) -> None:
     """Accepts a closed file, `draft`, that has lost all but these bytes."""
-    lab.up(*options, cache_mib=0)
+    lab.up(cache_mib=0)
     write_file(draft := lab.path(0, "draft"), kept)
 
     def append() -> None:

@@ -6,7 +6,16 @@ from pathlib import Path
 from harness import CHUNK, MIB, Lab, attempt, eventually, expect, read_file, summary, wait_until, write_file
 from harness.older_copies import expect_contents, has_doubts, is_io_error, listed, lose
 from test_accepted_losses import NEW, OLD, lose_an_append, reports_lost_files
-from test_restores import back_up, restore, stored_bytes
+from test_restores import back_up, stored_bytes
+
+
+def restore(lab: Lab) -> list[str]:
+    """Returns the damaged files."""
+    store = lab.flag("meta-0", "--store")
+    lab.kill("meta-0")
+    restored = lab.admin("restore volume", "--from", lab.scratch / "backup", "--store", store, "--replace")
+    lab.do("start", "meta-0")
+    return restored.stdout.split()
 
 
 def sync(path: Path) -> None:
@@ -68,14 +77,14 @@ def test_a_file_that_ends_before_its_snapshots_loss_can_be_synced(lab: Lab) -> N
 
 
 def test_a_restore_keeps_the_record_of_an_accepted_loss(lab: Lab) -> None:
-    lose_an_append(lab, OLD, "--etcd")
+    lose_an_append(lab, OLD)
     back_up(lab)
     expect(restore(lab) == ["/draft"], "the restore does not list the file")
     expect_loss(lab, "draft")
 
 
 def test_a_write_does_not_hide_a_lost_last_chunk(lab: Lab) -> None:
-    lab.up("--etcd", cache_mib=0)
+    lab.up(cache_mib=0)
     write_file(file := lab.path(0, "file"), os.urandom(CHUNK + MIB))
     wait_until(lambda: stored_bytes(lab) >= 3 * (CHUNK + MIB), "the drives report both chunks")
     back_up(lab)
@@ -90,7 +99,7 @@ def test_a_write_does_not_hide_a_lost_last_chunk(lab: Lab) -> None:
 
 
 def test_the_status_reports_lost_bytes_that_only_a_snapshot_has(lab: Lab) -> None:
-    lab.up("--etcd", cache_mib=0)
+    lab.up(cache_mib=0)
     (tree := lab.path(0, "tree")).mkdir()
     write_file(file := tree / "file", os.urandom(MIB))
     back_up(lab)
@@ -106,7 +115,7 @@ def test_the_status_reports_lost_bytes_that_only_a_snapshot_has(lab: Lab) -> Non
 
 
 def test_a_damaged_file_neither_stops_a_snapshots_restore_nor_replaces_a_good_one(lab: Lab) -> None:
-    lab.up("--etcd", cache_mib=0)
+    lab.up(cache_mib=0)
     (step := lab.path(0, "tree/step")).mkdir(parents=True)
     for name in "damaged", "intact":
         write_file(step / name, OLD)
