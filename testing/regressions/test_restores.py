@@ -58,9 +58,10 @@ def test_the_bytes_that_a_truncation_left_are_restored_and_the_rest_give_an_erro
     expect(found == data[:left], f"the bytes that survived read {summary(found)}")
     expect(isinstance(attempt(write_file, here, b"x", left), OSError), "a write to lost bytes succeeds")
     lab.catena("snapshot", "create", here.parent, "damaged")
-    with here.open("ab", buffering=0) as log:
-        log.write(b"appended")
-        expect(isinstance(attempt(os.fsync, log), OSError), "a sync vouches for the damaged file")
+    log = os.open(here, os.O_WRONLY | os.O_APPEND)
+    os.write(log, b"appended")
+    expect(isinstance(attempt(os.fsync, log), OSError), "a sync vouches for the damaged file")
+    expect(isinstance(attempt(os.close, log), OSError), "a close vouches for the damaged file")
     expect(attempt(read_file, there, len(data)) == b"appended", "the append is lost")
     in_snapshot = there.parent / ".snapshots" / "damaged" / "file"
     for path in [there, in_snapshot]:

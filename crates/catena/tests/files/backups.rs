@@ -121,7 +121,10 @@ fn a_restore_keeps_what_is_still_there_gives_errors_for_what_is_not_and_reuses_n
     resize(&client, "grown", SIZE + 11);
     assert_same(&load(&client, "grown"), &[&bytes[..], &[0; 11]].concat());
     // Its chains have a fence from after the backup.
-    store(&client, "shortened", &bytes[..2 * CHUNK]);
+    let file = File::open(&client, "shortened");
+    file.write(0, &kept[..2 * CHUNK]);
+    assert_eq!(errno(client.flush(file.handle, 0)), Some(libc::EIO), "it still lacks its end");
+    assert_same(&File::open(&cluster.client(), "shortened").read(0, 2 * CHUNK), &kept[..2 * CHUNK]);
     store(&client, "newer", b"newer");
     assert!(client.lookup(ROOT, b"newer").unwrap().inode > new);
     assert_eq!(chains.count_chunks_of(new), 1);
