@@ -35,9 +35,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
+| [A sync in a read-only container clears another user's record of lost writes](read-only-bind-mount-clears-a-loss.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
@@ -78,7 +80,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
@@ -122,10 +123,13 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Writes were confirmed on one drive after `copies` had been raised](chains-kept-their-first-minimum-of-copies.md) | lost data |
 | [During an upgrade, a `chmod` or a `stat` zeroed another host's later write](chmod-zeroed-a-later-write-during-an-upgrade.md) | lost data |
 | [Replaced chunks were not kept for a backup that meta did not know of](chunks-were-not-kept-for-some-backups.md) | lost data |
+| [`close` succeeded while another host's slice was unsaved](close-ignored-another-hosts-slice.md) | lost data |
+| [`close` and `syncfs` succeeded after the writer's own chunks had been destroyed](close-vouches-for-destroyed-chunks.md) | lost data |
 | [Closing a client hid dropped writes](closing-a-client-hid-dropped-writes.md) | lost data |
 | [A copy into part of a page discarded the stores to the rest of it](copy-discards-stores.md) | lost data |
 | [`copy_file_range` was made twice, and undid another host's later write](copy-was-made-twice.md) | lost data |
 | [A core file was empty if another signal was pending](core-file-was-empty-beside-a-pending-signal.md) | lost data |
+| [Other hosts never heard of stores that a crash had dropped](crash-dropped-stores-unknown-to-other-hosts.md) | lost data |
 | [After a crash, the later parts of an asynchronous write were served alone](crash-let-later-parts-overwrite-records.md) | lost data |
 | [Ctrl-C dropped written text, and `close` succeeded](ctrl-c-dropped-written-text.md) | lost data |
 | [Python: Ctrl-C can hide the loss that a directory's rename reports](ctrl-c-hides-a-loss-below-a-renamed-directory.md) | lost data |
@@ -227,10 +231,14 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a text file that was never closed lost its last writes at exit](python-unclosed-text-file-lost-its-end.md) | lost data |
 | [A sync through a read-only mount cleared a file's error](read-only-mount-clears-an-error.md) | lost data |
 | [A user who could only read a file cleared its loss](reader-cleared-a-loss.md) | lost data |
+| [A save whose last write was refused unseen was published](refused-last-write-was-published.md) | lost data |
+| [`shutil.move` published a short file whose rename had been refused](refused-rename-was-answered-by-copying.md) | lost data |
 | [A refused append through io_uring truncated the log](refused-ring-append-truncated-the-log.md) | lost data |
+| [A mapped array that met the quota read as zeros](refused-stores-read-as-zeros.md) | lost data |
 | [A remount during a failing long write erased other hosts' synced bytes](remount-forgot-a-failed-long-write.md) | lost data |
 | [A removal or a rename by a name that was not cached ignored a lost lock](removal-by-an-uncached-name-ignored-a-lost-lock.md) | lost data |
 | [A rename published a file without the stores to its mapping](rename-skips-mapped-stores.md) | lost data |
+| [A renamed directory lost its unsynced shard](renamed-directory-lost-its-unsynced-shard.md) | lost data |
 | [A repair overlooked a former member's last acknowledged write](repair-overlooked-a-staged-version.md) | lost data |
 | [A repair or a drain took preallocated room, and the whole file was then dropped](repair-took-preallocated-room.md) | lost data |
 | [A holder that asked for its `flock` lock again did not learn that it had lost it](repeated-flock-hid-a-lost-lock.md) | lost data |
@@ -246,6 +254,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A chain that resumes from an older copy loses a fence, and the fenced write lands](rollback-loses-a-fence.md) | lost data |
 | [A schedule deleted the only snapshot that had a file's good version](schedule-deleted-a-files-last-good-snapshot.md) | lost data |
 | [A scheduled snapshot failed a cut-off host's descriptors, and dropped its stores](schedule-took-a-cut-off-hosts-synced-files.md) | lost data |
+| [A search that missed a file on an abandoned chain ended the checks of syncs and renames](search-misses-a-file-on-an-abandoned-chain.md) | lost data |
 | [A repeated move between volumes published a file with dropped writes](second-move-published-a-file-with-dropped-writes.md) | lost data |
 | [Two syncs of one descriptor and a crash could hide another host's dropped writes](second-sync-and-a-crash-hid-a-loss.md) | lost data |
 | [A partitioned host's write landed over the next lock holder's](shared-write-lands-after-its-lock-was-lost.md) | lost data |
@@ -265,6 +274,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A synced store was dropped, or mixed into a value that nobody wrote](synced-store-was-dropped-or-mixed.md) | lost data |
 | [A checkpoint of 3,000 hosts to one file froze meta, and lost slices](syncs-of-one-file-froze-meta.md) | lost data |
 | [`restore table` overlooks servers that were added after the backup](table-restore-overlooks-added-servers.md) | lost data |
+| [A read or a failed append made a merge keep old bytes](trim-outranks-a-lost-write.md) | lost data |
 | [A truncate just after a punch let older stores overwrite another host's write](truncate-after-a-punch-let-another-writer-in.md) | lost data |
 | [A partitioned host's truncate emptied the next lock holder's file](truncate-lands-after-its-lock-was-lost.md) | lost data |
 | [A trusted copy commits a write that was fenced, and the merge keeps it](trusted-copy-commits-a-fenced-write.md) | lost data |
@@ -297,6 +307,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Bytes that `pread` had just returned lay past the end of the file](bytes-just-read-lay-past-the-end.md) | wrong answer |
 | [Python: `cat_ranges` gave compressed bytes with older versions of fsspec](cat-ranges-gave-compressed-bytes.md) | wrong answer |
 | [A false end of file after a `pwrite` or a punch beside another host's write](change-missed-the-growth-that-it-followed.md) | wrong answer |
+| [`accept` and `fsck` overlooked the lost end of a file that had a write epoch](check-skips-short-chunks-of-written-files.md) | wrong answer |
 | [Another host's `chmod` removed a bind mount that covered the file](chmod-removed-a-bind-mount.md) | wrong answer |
 | [A host's record that a chunk is not in doubt outlives a restore](cleared-chain-outlives-a-restore.md) | wrong answer |
 | [After `catena accept --all`, a closed file that lacks bytes can be renamed with no error](closed-file-with-lost-bytes-can-be-published.md) | wrong answer |
@@ -347,7 +358,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A shared log skipped records in the middle of one writer's sequence](log-skipped-records.md) | wrong answer |
 | [A long asynchronous append was stored out of order](long-append-was-stored-out-of-order.md) | wrong answer |
 | [Calls that the kernel split tore chunks and interleaved appends](long-calls-are-split.md) | wrong answer |
+| [A long `fsck` erased the record of a loss that came while it ran](long-check-erases-a-later-loss.md) | wrong answer |
 | [A read of over 16 MiB ended inside a record](long-python-read-ended-inside-a-record.md) | wrong answer |
+| [Lost bytes that only a snapshot had were forgotten](loss-in-a-snapshot-is-forgotten.md) | wrong answer |
 | [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |
 | [`lseek` to the end could give the inflated size](lseek-gave-the-inflated-size.md) | wrong answer |
@@ -357,6 +370,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A mapping stays stale on a cut-off host whose mount can start no thread](mapping-stays-stale-without-threads.md) | wrong answer |
+| [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
 | [After a crash or an upgrade, the mount can write to a reader's memory outside its buffers](mount-writes-to-a-readers-memory.md) | wrong answer |
 | [A move between volumes can drop a change of owner or of extended attributes](move-between-volumes-drops-a-change-of-owner.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |
@@ -389,6 +403,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A renamed kernel function would have misled the mount about its callers](renamed-kernel-function-would-mislead-the-mount.md) | wrong answer |
 | [A repair took a block of a write that the chain had gone on without](repair-took-a-block-of-a-dropped-write.md) | wrong answer |
 | [A restart of the storage servers ends a doubt, and old bytes are read](restart-ends-a-doubt.md) | wrong answer |
+| [A restore forgot that an accepted file lacked its end](restore-forgets-an-accepted-loss.md) | wrong answer |
 | [After a restore, a rename publishes a file that was half written at the backup](restore-forgets-unsynced-writers.md) | wrong answer |
 | [`catena restore volume` lists a grafted volume's damaged files under other files' paths](restore-lists-paths-without-their-volume.md) | wrong answer |
 | [A restore did not notice a truncation once the file had grown again](restore-misses-a-truncation-that-was-written-over.md) | wrong answer |
@@ -436,6 +451,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A volume can be grafted twice, which moves working directories](volume-can-be-grafted-twice.md) | wrong answer |
 | [An inspected caller's `RWF_NOAPPEND` write was appended if its thread kept waking](waking-thread-passed-for-an-appender.md) | wrong answer |
 | [An asynchronous write that a truncate had overtaken lay past the end of the file](write-beside-a-truncate-lay-past-the-end.md) | wrong answer |
+| [A write hid the loss of a file's last chunk, and an append to it was dropped](write-hides-a-lost-last-chunk.md) | wrong answer |
 | [A write lands after a restore has surveyed the chunks](write-lands-after-a-restores-survey.md) | wrong answer |
 | [A write gave `EINTR` at SIGTERM, and took effect](write-takes-effect-after-eintr-at-sigterm.md) | wrong answer |
 | [A writer was not told of a restore](writer-was-not-told-of-a-restore.md) | wrong answer |
@@ -631,6 +647,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mount that crashes while the managers are down loses its locks](crash-without-managers-loses-locks.md) | broken promise |
 | [Creating a file gives `ENOSPC` although small writes would fit](create-is-refused-after-space-was-freed.md) | broken promise |
 | [A lost block could not be overwritten after a truncate into it](cut-lost-block-cannot-be-overwritten.md) | broken promise |
+| [One damaged file blocked the restore of a whole snapshot](damaged-file-blocks-a-snapshots-restore.md) | broken promise |
 | [A drive with a damaged index could be reported as failed](damaged-index-was-reported-as-failed.md) | other |
 | [A dead appender made a log's writers wait for the drives for an hour](dead-appender-slowed-a-log-for-an-hour.md) | broken promise |
 | [A dead host failed the syncs of a log's other writers, and of files that had lost nothing](dead-host-failed-unrelated-syncs.md) | broken promise |
@@ -736,6 +753,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A scheduled snapshot drops a cut-off host's stores to a file that was once truncated](schedule-drops-stores-to-a-truncated-file.md) | broken promise |
 | [Schedules of removed directories use up the limit](schedules-of-removed-directories-use-up-the-limit.md) | broken promise |
 | [`sendfile` into a file that another host has extended gives `EINTR`](sendfile-into-a-file-was-refused.md) | broken promise |
+| [`rack-a` and `RackA` were two failure domains](separator-between-letters-splits-a-domain.md) | broken promise |
 | [Writes to a shared file take the room that was promised to other writers](shared-writes-take-promised-room.md) | broken promise |
 | [A signal interrupted an unlock](signal-interrupted-an-unlock.md) | broken promise |
 | [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
@@ -753,6 +771,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The status omits files that a restore has lost](status-omits-files-that-a-restore-lost.md) | broken promise |
 | [A test of the status raced a server's restart](status-test-raced-a-restart.md) | faulty test |
 | [After an upgrade or a crash, asynchronous overwrites kept giving `EINTR`](successor-refused-overwrites.md) | broken promise |
+| [`syncfs` failed for good once a damaged file had been deleted](syncfs-failed-for-a-deleted-file-after-a-rejoin.md) | needless error |
 | [`restore table` undoes `abandon` and `drain`](table-restore-undoes-abandon-and-drain.md) | broken promise |
 | [Python: reads failed while the read proxy was being terminated](terminated-read-proxy-fails-reads.md) | broken promise |
 | [A test restarted etcd before the old process had ended](test-restarted-etcd-before-it-had-ended.md) | faulty test |

@@ -1,6 +1,6 @@
 # A short checkpoint could be published by renaming its directory
 
-**Status:** kernel limit. **Kind:** lost data. **Area:** writes, locks and syncs.
+**Status:** partly fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** A host died with unsynced writes to a shard. Another host renamed the shard's directory, with no error.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A rename checked only the inode that it moved.
 
-**Fix.** The rename gives `EIO` once if a file below has dropped writes, or a silent writer with unsynced ones (`meta/src/volume/losses_below.rs`). The mount's log names the files.
+**Fix.** The rename gave `EIO` once if a file below had dropped writes, or a silent writer with unsynced ones. It now [syncs those files, and keeps failing](renamed-directory-lost-its-unsynced-shard.md). The mount's log names the files.
 A host that drops stores to a mapping tells meta at once, at format level 6. Meta stores that as it does any dropped write (`meta/src/volume/syncs.rs`).
 So a new leader knows of the loss, any host's `fsync`, `rename` or `link` of the file reports it, and any host's `fsync` clears it.
 
@@ -17,8 +17,12 @@ So a new leader knows of the loss, any host's `fsync`, `rename` or `link` of the
 **Attempt.** At first the dropped stores were a set of their own, which only a directory's rename consulted, and only the host that had dropped them could clear.
 Stored in the log, that set made every new leader fail a rename again once the host had died. Kept in memory, it was lost at a failover.
 
-**Limit.** Unsynced stores die with their host, and no call reports that. A store to a writable page enters no file system, so a host that has only loaded from a writable mapping sends the same requests as one that has stored to it.
-A local disk does the same. On ext4, a store, a rename of its directory, an `fsync` of the parent and a crash left the renamed directory with the old bytes, and no call had failed. Call `msync` before publishing a mapped file.
+**A dead host's stores.** A store sends no request, so these were long taken for a limit of the kernel. But Catena knows which hosts have pages of a file that they have open for writing.
+From format level 8, such a host registers with meta before its first page (`meta/src/volume/mappers.rs`). A rename or a link of the file, or of a directory above it, has each such host write its pages back, and takes the stores of one whose session has expired for dropped.
+Nothing is recorded before that call, so a host that was only cut off can return with no error. Files that programs lock in parts and use as shared memory are exempt, because their next user rebuilds them.
+That costs one commit at the first page fault and one after the last close. The rename also fails if the dead host had synced its stores, or had only loaded through a writable descriptor.
 
-**Test.** `test_a_directorys_rename_reports_another_hosts_dropped_stores`, `test_another_hosts_sync_or_rename_reports_dropped_stores` and `test_a_directorys_rename_reports_a_loss_below_it_once` in `testing/regressions/test_silent_hosts.py`.
-`test_a_store_sends_no_request_so_a_rename_cannot_report_a_dead_hosts_stores` in `testing/regressions/test_limits_of_lost_hosts.py` pins the limit.
+**Still open.** An `fsync` on another host, and a snapshot, do not ask for those registrations. A host with a cached lease syncs without asking meta, so each expiry would have to recall the file's readers, and a paused host would then cost them an error for a loss that may not happen.
+
+**Test.** `test_a_directorys_rename_reports_another_hosts_dropped_stores`, `test_another_hosts_sync_or_rename_reports_dropped_stores` and `test_a_directorys_rename_fails_until_the_loss_below_it_is_cleared` in `testing/regressions/test_silent_hosts.py`.
+`testing/regressions/test_unsaved_stores.py` has those of mappings, and `test_a_sync_reports_a_dead_hosts_stores` there shows what is open.

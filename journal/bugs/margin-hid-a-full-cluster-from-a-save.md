@@ -9,6 +9,6 @@
 **Cause.** A file's first write could use the margin, and a longer second one could not. Python makes that one inside the `close` whose error it ignores.
 
 **Fix.** Within a file's first MiB, any write that follows a full buffer may use the margin.
-This moves the limit, and does not remove it: a larger file's last write can still be refused unseen, [as on a local disk](../room.md#what-remains), if it is the first to be refused.
+A larger file's last write can still be refused unseen, and [its rename then fails](refused-last-write-was-published.md).
 
 **Test.** `test_a_save_whose_second_write_is_its_last_and_longest_raises_or_loads` in `testing/regressions/test_full_cluster.py`.

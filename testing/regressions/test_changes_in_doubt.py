@@ -236,7 +236,7 @@ def test_each_call_that_publishes_a_file_fails_only_while_the_file_is_in_doubt(l
         assert is_io_error(attempt(read_file, path, 0, 1))
     for name, call in calls.items():
         expect(is_io_error(outcome := attempt(call, seconds=60)), f"the {name} gives {summary(outcome)}")
-    step.rename(step := lab.path(0, "aside"))
+    expect(is_io_error(attempt(step.rename, lab.path(0, "done"), seconds=60)), "a repeat publishes it")
     write_file(step / "closed", LATE, 0)
     write_file(step / "intact", LATE, 1)
     for name in "closed", "intact":

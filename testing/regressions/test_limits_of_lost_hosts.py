@@ -4,26 +4,10 @@ If one of these tests fails on a newer kernel, the limit may have gone.
 """
 
 import fcntl
-import os
 
-from harness import Lab, Mapping, attempt, expect, in_thread, known_issue, read_file, write_file
+from harness import Lab, expect, in_thread, known_issue, read_file, write_file
 from test_lost_locks import kill_in_a_ring_write
 from test_mapped_stores import opened
-
-
-def test_a_store_sends_no_request_so_a_rename_cannot_report_a_dead_hosts_stores(lab: Lab) -> None:
-    lab.up()
-    here, there = lab.paths("draft/shard")
-    here.parent.mkdir()
-    write_file(there, b"first!")
-    (mapping := Mapping(opened(here), 6)).store(0, b"synced")
-    mapping.sync()
-    mapping.store(0, b"stored")
-    lab.do("pause", "mount-0")
-    expect(attempt(mapping.store, 0, b"unseen") is None, "a store waits for the mount")
-    lab.kill("mount-0")
-    found, renamed = read_file(there), attempt(os.rename, there.parent, lab.path(1, "final"))
-    expect((found, renamed) == (b"synced", None), f"the file has {found!r}, and the rename gives {renamed}")
 
 
 @known_issue("late-change-escapes-a-lost-lock")

@@ -37,7 +37,8 @@ def test_a_log_outlives_a_crash_that_stops_a_checkpoint(lab: Lab) -> None:
     for host, name in itertools.product((0, 1), ("draft", "log")):
         expect(is_io_error(rename(host, name, "published")), f"host {host} renames the {name}")
     there = lab.path(1, "log")
-    expect(is_io_error(attempt(os.fsync, os.open(there, os.O_RDONLY))), "another host hears of no loss")
+    reader = os.open(there, os.O_RDONLY | os.O_NONBLOCK)  # As `sync FILE` does.
+    expect(is_io_error(attempt(os.fsync, reader)), "another host hears of no loss")
     expect(all(is_io_error(attempt(os.fsync, log)) for _ in range(2)), "the writer's sync succeeds")
     expect(attempt(os.write, log, b"last\n") == 5, "an append fails again")
     expect((found := read_file(there)) == b"synced\nnext\nlast\n", f"the log holds {found!r}")

@@ -163,9 +163,9 @@ def test_a_directorys_rename_reports_another_hosts_dropped_stores(lab: Lab, then
         lab.kill("meta-0")
         lab.do("start", "meta-0")
     expect(is_eio(attempt(os.rename, there.parent, lab.path(1, "final"))), "the directory is published")
-    expect(attempt(os.rename, there.parent, lab.path(1, "final")) is None, "a repeat fails")
-    wait_until(lambda: attempt(os.fsync, opened(lab.path(0, "final/shard"))) is None, "a sync clears it")
-    expect(attempt(os.rename, lab.path(1, "final"), there.parent) is None, "the loss is reported again")
+    expect(is_eio(attempt(os.rename, there.parent, lab.path(1, "final"))), "a repeat publishes it")
+    wait_until(lambda: attempt(os.fsync, opened(here)) is None, "a sync clears it")
+    expect(attempt(os.rename, there.parent, lab.path(1, "final")) is None, "the loss is reported again")
 
 
 @pytest.mark.parametrize("call", ["fsync", "rename"])
@@ -202,7 +202,7 @@ def test_a_cut_off_hosts_open_file_outlasts_a_full_quota(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize("loss", ["silent writer", "dropped writes", "dropped stores"])
-def test_a_directorys_rename_reports_a_loss_below_it_once(lab: Lab, loss: str) -> None:
+def test_a_directorys_rename_fails_until_the_loss_below_it_is_cleared(lab: Lab, loss: str) -> None:
     lab.up()
     here, there = lab.paths("draft/rank-0/shard")
     here.parent.mkdir(parents=True)
@@ -224,14 +224,16 @@ def test_a_directorys_rename_reports_a_loss_below_it_once(lab: Lab, loss: str) -
     os.rename(lab.path(host, "other"), lab.path(host, "unaffected"))
     expect(is_eio(attempt(os.rename, draft, final)), "the directory is published")
     expect("/draft/rank-0/shard" in lab.log(f"mount-{host}"), "the log does not name the file")
-    expect(attempt(os.rename, draft, final) is None, "a repeat fails")
-    expect(is_eio(attempt(os.fsync, opened(final / "rank-0/shard"))), "the file has lost its error")
+    expect(is_eio(attempt(os.rename, draft, final)), "a repeat publishes it")
+    expect(is_eio(attempt(os.fsync, opened(draft / "rank-0/shard"))), "the file has lost its error")
+    wait_until(lambda: attempt(os.fsync, opened(draft / "rank-0/shard")) is None, "a sync clears it")
+    expect(attempt(os.rename, draft, final) is None, "the rename stays refused")
 
 
-def test_a_directorys_rename_takes_no_lease_from_a_writer_below_it(lab: Lab) -> None:
+def test_a_directorys_rename_takes_no_lease_from_a_silent_writer_of_a_log_below_it(lab: Lab) -> None:
     lab.up()
     lab.path(0, "first").mkdir()
-    os.write(writer := opened(lab.path(0, "first/log")), b"one ")
+    os.write(writer := os.open(lab.path(0, "first/log"), os.O_WRONLY | os.O_CREAT | os.O_APPEND), b"one ")
     os.rename(lab.path(1, "first"), lab.path(1, "second"))
     os.fsync(writer)
     os.write(writer, b"two")

@@ -398,7 +398,15 @@ impl Core {
     pub fn check_no_error_to_report(&self) -> Result<()> {
         // A file whose writes were dropped earlier is no longer watched.
         for inode in self.sessions.all().iter().flat_map(|session| self.inodes.of(session.volume)) {
-            let state = inode.state.lock();
+            let state = &mut inode.state.lock();
+            // Only a holder is told that the file has been deleted, and a rejoin gives up the hold.
+            if state.has_error_to_report()
+                && !state.held
+                && self.check_running().is_ok()
+                && let Err(error) = self.acquire(&inode, state, meta::Want::Name, None)
+            {
+                state.unlinked |= error.is(meta::Error::Stale);
+            }
             if state.has_error_to_report() {
                 state.errors.check_safe_since(&state.errors.counts())?;
             }

@@ -68,6 +68,11 @@ impl Error {
         self.reason == Reason::Meta(refusal)
     }
 
+    /// Whether a quota or the drives have no room.
+    pub(crate) fn is_lack_of_room(&self) -> bool {
+        self.is_errno(Errno::DQUOT) || self.is_errno(Errno::NOSPC)
+    }
+
     pub(crate) fn is_errno(&self, errno: Errno) -> bool {
         self.errno == errno
     }

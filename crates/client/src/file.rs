@@ -168,10 +168,11 @@ impl Client {
         let file = self.core.handles.get(handle)?;
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
+        file.take_refusal();
         self.core.update_loss_at_meta(inode, state);
         // Meta knows of this client's dropped writes too, and they must be reported only once.
         let dropped = if covers_others || state.errors.has_unreported() {
-            sync_at_meta(&file, state)
+            sync_at_meta(&file, state, false)
         } else {
             Ok(None)
         };
@@ -199,8 +200,8 @@ impl Client {
         self.core.check_chunks(inode, state, !covers_others)
     }
 
-    /// For each `close(2)`: as [`Client::sync_own_writes`] if the handle may write, except that an error is left for the next
-    /// sync to report too. Drops `lock_owner`'s POSIX locks.
+    /// For each `close(2)`: as [`Client::fsync`] if the handle has changed the file, except that an error is left for the next sync to
+    /// report too, and that another host's loss of a log's tail does not count. Drops `lock_owner`'s POSIX locks.
     pub fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
         self.flush_as(Closing::Flush, handle, lock_owner)
     }
@@ -243,27 +244,37 @@ impl Client {
         self.core.forget_write_backs(&mut state);
         state.execution.closing_writers -= u32::from(file.options.write);
         self.core.inodes.watch(&file.inode, &state);
+        self.core.withdraw_mapper(&file.inode, &mut state);
         outcome
     }
 }
 
+/// Whether no other client has unsynced writes to the file, and meta has no loss for the handle to report.
+fn needs_no_sync_at_meta(file: &OpenFile, state: &State) -> bool {
+    let has_no_other_writer =
+        state.knows_contents() && !state.is_mode_ending() && file.inode.session.is_valid();
+    let may_have_loss = state.has_dropped_writes_at_meta || state.reported_loss > *file.known_loss.lock();
+    has_no_other_writer && !may_have_loss || state.is_immutable || state.is_directory()
+}
+
 /// Waits for other clients' writes to the file. Returns the serial of a loss that this handle must report, if there is one.
-fn sync_at_meta(file: &OpenFile, state: &mut Guard<'_>) -> Result<Option<Serial>> {
+fn sync_at_meta(file: &OpenFile, state: &mut Guard<'_>, is_for_close: bool) -> Result<Option<Serial>> {
     let (inode, known_loss) = (&file.inode, *file.known_loss.lock());
     // Meta learns of this client's own loss when the mode has been given up.
     inode.wait_while(state, State::is_mode_ending)?;
-    let has_no_other_writer = state.knows_contents() && inode.session.is_valid();
-    let may_have_loss = state.has_dropped_writes_at_meta || state.reported_loss > known_loss;
-    if has_no_other_writer && !may_have_loss || state.is_immutable || state.is_directory() {
+    if needs_no_sync_at_meta(file, state) {
         return Ok(None);
     }
     let lease_generation = state.lease_generation;
-    let operation = Operation::Sync { inode: inode.id, known_loss, is_appender: false };
+    let operation = Operation::Sync { inode: inode.id, known_loss, is_appender: false, is_for_close };
     match Guard::unlocked(state, || inode.session.call(operation)) {
         Ok(Reply::DroppedWrites(serial)) => Ok(Some(serial)),
         Ok(_) => {
             // Otherwise the answer says nothing about the other handles.
-            if state.lease_generation == lease_generation && known_loss <= state.reported_loss {
+            if state.lease_generation == lease_generation
+                && known_loss <= state.reported_loss
+                && !is_for_close
+            {
                 state.has_dropped_writes_at_meta = false;
             }
             Ok(None)
@@ -369,12 +380,20 @@ impl Core {
             self.inodes.watch(&file.inode, state);
         }
         let vouches_for_writes = file.may_have_written.load(Relaxed) || state.mode.epoch().is_some();
+        // While a handle appends, no other client buffers. A release after the kernel's flush has nobody to tell.
+        let is_unseen = closing == Closing::Release && self.is_mount;
+        let covers_others =
+            vouches_for_writes && !file.is_appender() && !is_unseen && !needs_no_sync_at_meta(file, state);
         self.committing(&file.inode, state, move |core, inode, state| {
             core.sync_to_close(inode, state, closing)
         })?;
+        self.report_refused_write(file, state)?;
         file.inode.withdraw_as_writer(state);
         self.update_loss_at_meta(&file.inode, state);
         file.check_safe(state)?;
+        if covers_others && sync_at_meta(file, state, true)?.is_some() {
+            return Err(meta::Error::DroppedWrites.into());
+        }
         if vouches_for_writes { self.check_not_in_doubt(&file.inode, state) } else { Ok(()) }
     }
 

@@ -169,6 +169,8 @@ pub(crate) struct State {
     pub errors: FileErrors,
     /// When the mode was granted, meta knew of dropped writes that no sync had reported.
     pub has_dropped_writes_at_meta: bool,
+    /// Meta has said that reads must fail. It does not say when that ends.
+    pub may_be_unreadable: bool,
     /// The latest dropped writes that a sync on any host has reported.
     pub reported_loss: Serial,
     /// What a successor would know of the unsynced writes, the errors and the locks.
@@ -264,6 +266,7 @@ impl State {
             long_writes: Default::default(),
             errors: FileErrors::default(),
             has_dropped_writes_at_meta: false,
+            may_be_unreadable: false,
             reported_loss: Serial::default(),
             records: InodeRecords::new(recovery),
         }
@@ -384,6 +387,7 @@ impl State {
         self.following.adopt(info, self.owner.is_some() || self.committing_epoch.is_some());
         self.execution.adopt(info);
         self.reported_loss = self.reported_loss.max(info.reported_loss);
+        self.may_be_unreadable = info.is_unreadable;
         self.unlinked |= info.attributes.links == 0;
         self.target.clone_from(&info.target);
         self.attributes = self.merged(info.attributes);
@@ -500,6 +504,7 @@ impl State {
         }
         let mode = self.committing_epoch.map_or(self.mode, LeaseMode::Owned);
         let is_wanted = self.opens > 0 || self.names || mode != LeaseMode::None || self.may_have_stores();
+        let is_wanted = is_wanted || self.stores.were_dropped_by_crash;
         self.held &= is_wanted;
         if !is_wanted {
             self.execution.record_hold_ended();
@@ -516,6 +521,7 @@ impl State {
             long_write_report: self.long_writes.report,
             may_have_stores: self.may_have_stores() && !self.write_backs.are_overtaken,
             executes: self.execution.is_claimed(),
+            has_dropped_stores: self.stores.were_dropped_by_crash,
         })
     }
 }
@@ -542,6 +548,7 @@ mod tests {
             origins: Default::default(),
             lost: Vec::new(),
             has_dropped_writes: false,
+            is_unreadable: false,
             reported_loss: Serial::default(),
             unsynced: Default::default(),
             is_followed: false,

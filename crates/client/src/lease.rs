@@ -183,6 +183,10 @@ impl Core {
         then: AfterCommit,
     ) -> Result<()> {
         await_shared_writers(inode, state)?;
+        // The next reader's grant must tell of them.
+        if state.has_refused_stores() {
+            self.update_loss_at_meta(inode, state);
+        }
         let began = clock::now();
         inode.changed.wait_while_until(state, |state| state.readers > 0, began + LOCATE_GRACE);
         // Meta may be keeping a reader's request for the layout waiting until this mode has been released.
@@ -268,6 +272,7 @@ impl Core {
     fn expire_leases(&self, inode: &Inode) {
         let mut state = inode.state.lock();
         state.following.record_expiry();
+        state.stores.mapper.record_expiry();
         state.appenders.record_hold_ended();
         state.writer_reports.record_hold_ended();
         state.long_writes.record_hold_ended();
@@ -361,6 +366,7 @@ impl LeaseHolder for Core {
             appends.extend(inode.state.lock().pending_appends.for_join(inode.id));
         }
         let (joined, sent) = join(&claims, &appends)?;
+        inodes.iter().for_each(|inode| inode.state.lock().stores.were_dropped_by_crash = false);
         // An earlier reply that reported an expiry may have been lost, so our own clock counts too.
         if joined.expired || !session.is_valid() {
             inodes.iter().for_each(|inode| self.expire_leases(inode));

@@ -33,6 +33,7 @@ mod doubts;
 mod error;
 mod execution;
 mod file;
+mod flaws;
 mod following;
 mod handle;
 mod handover;

@@ -57,6 +57,7 @@ impl Metrics {
             Lock { .. }
             | TestLock { .. }
             | ReportMapping { .. }
+            | ReportRefusedWrite { .. }
             | Release
             | ReportSize { .. }
             | ConfirmLocks { .. }

@@ -89,6 +89,9 @@ pub enum Feature {
     /// Every client tells meta before its first write in place under a shared lease, so a dead appender costs one fence. An earlier
     /// client would overwrite unannounced.
     AnnouncedOverwrites,
+    /// Meta stores which files are unreadable or end short, and hosts report refused stores and writes. An earlier release would
+    /// read and publish such a file.
+    StoredFlaws,
     /// Finalising has compared the copies by their hashes if any block had only a CRC, so drives need not look for one.
     ComparedCopies,
     /// A chain's members serve on each other's promises while no manager answers, and hosts extend their leases through
@@ -126,6 +129,7 @@ impl Feature {
             Self::LockedMappings | Self::MovedChunks => FormatLevel(6),
             Self::SessionAddresses | Self::SnapshotOmissions => FormatLevel(7),
             Self::NamesOfLeftOutFiles => FormatLevel(8),
+            Self::StoredFlaws => FormatLevel(8),
             Self::ComparedCopies => FormatLevel(7),
             Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(8),
             Self::ShortAppends | Self::RequestsForManyChains | Self::NextGroups => FormatLevel(8),

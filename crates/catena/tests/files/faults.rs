@@ -367,7 +367,10 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     cluster.cut(Cut::off(neighbour)).unwrap();
     wanted.write(0, &pattern(2, CHUNK));
     unwanted.write(0, b"only stalled");
-    store(&other, "wanted", &pattern(3, CHUNK));
+    let rival = File::open(&other, "wanted");
+    rival.write(0, &pattern(3, CHUNK));
+    // Its close saves its own bytes, and reports the silent host's.
+    assert_eq!(errno(other.release(rival.handle)), Some(libc::EIO));
     store(&other, "read", b"new");
     assert_eq!(load(&other, "closed"), b"only proposed");
     let found = crossed.each_ref().map(|(name, _)| String::from_utf8(load(&other, name)).unwrap());

@@ -16,7 +16,7 @@ use crate::{MIB, TIMEOUT, assert_fails, assert_holds, close, create, on_lab};
 const EVICTION: Duration = Duration::from_secs(1);
 
 fn sync_by_path(path: &Path) -> std::io::Result<()> {
-    File::open(path)?.sync_all()
+    File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?.sync_all()
 }
 
 /// Checks the calls that report dropped writes without clearing the error. Repeating them must not help.

@@ -1,7 +1,7 @@
 //! The table of open handles.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use catena_os::collections::HashMap;
@@ -50,6 +50,8 @@ pub(crate) struct OpenFile {
     pub may_have_met_users: AtomicBool,
     /// Once set, the handle may normally no longer change the file's size.
     first_write_error: OnceLock<Error>,
+    /// Where its last write would have ended, if that found no room and its program has shown no sign of knowing. Otherwise zero.
+    refused_end: AtomicU64,
     cursor: Mutex<DirectoryCursor>,
     /// `None` once the handle has been released.
     saved: Mutex<Option<Saved<SavedHandle>>>,
@@ -81,6 +83,7 @@ impl OpenFile {
                 .map(Error::from)
                 .map(OnceLock::from)
                 .unwrap_or_default(),
+            refused_end: AtomicU64::new(0),
             cursor: Mutex::new(DirectoryCursor::new(last_cookie)),
             saved: Mutex::new(Some(saved)),
         }
@@ -124,6 +127,22 @@ impl OpenFile {
         if self.first_write_error.set(error.clone()).is_ok() {
             warn_if_unsaved(self.save(|saved| saved.first_write_error = Some(SavedError::from(error))));
         }
+    }
+
+    /// For a write up to `end` that has failed. A log has no end that it could fall short of.
+    pub fn note_refusal(&self, error: &Error, end: u64) {
+        if error.is_lack_of_room() && !self.is_appender() {
+            self.restore_refusal(end);
+        }
+    }
+
+    pub fn restore_refusal(&self, end: u64) {
+        self.refused_end.fetch_max(end, SeqCst);
+    }
+
+    /// Also call for each later write, truncate or sync, which shows that the refused write was not the last call of a save.
+    pub fn take_refusal(&self) -> Option<u64> {
+        Some(self.refused_end.swap(0, SeqCst)).filter(|&end| end > 0)
     }
 
     /// As [`Client::readdir`](crate::Client::readdir).
@@ -186,10 +205,14 @@ impl OpenFile {
     /// Fails if a write through this handle has failed, unless it was only refused for lack of space. See [`Client::setattr`](crate::Client::setattr).
     pub fn check_may_resize(&self) -> Result<()> {
         self.check_writes(&*self.lock_in_valid_session()?)?;
+        self.may_have_written.store(true, SeqCst);
         match self.first_write_error.get() {
             // A caller that got `EINTR` would retry for ever.
             Some(error) if error.is_errno(Errno::INTR) => Err(Error::io("an earlier write did not finish")),
-            Some(error) if error.is_errno(Errno::DQUOT) || error.is_errno(Errno::NOSPC) => Ok(()),
+            Some(error) if error.is_lack_of_room() => {
+                self.take_refusal();
+                Ok(())
+            }
             refused => refused.cloned().map_or(Ok(()), Err),
         }
     }

@@ -15,7 +15,7 @@ use catena_wire::meta::{
 use rustix::io::Errno;
 
 use crate::client::Core;
-use crate::inode::Inode;
+use crate::inode::{Guard, Inode};
 use crate::session::Session;
 use crate::{Attributes, Client, Creator, Error, Result};
 
@@ -188,7 +188,7 @@ impl Client {
         Ok(())
     }
 
-    /// Every client's writes to the file are made durable first. So a crash never leaves
+    /// Every client's writes to the file, or to the files below the directory, are made durable first. So a crash never leaves
     /// a file that was published by rename with less than had been written to it.
     pub fn rename(
         &self,
@@ -209,8 +209,8 @@ impl Client {
         (new_parent, new_name): (InodeId, &[u8]),
         mode: RenameMode,
     ) -> Result<()> {
-        check_same_volume(parent, new_parent)?;
         let core = &self.core;
+        check_same_volume(parent, new_parent).map_err(|error| core.loss_in(parent, name).unwrap_or(error))?;
         let paths = [(parent, name), (new_parent, new_name)];
         let check = core.check_of_locks(&paths)?;
         let mut releases = Vec::from_iter(core.prepare_to_move(parent, name)?);
@@ -228,9 +228,9 @@ impl Client {
         outcome.map(drop).inspect_err(|error| {
             let moved = paths.iter().take(if mode == RenameMode::Exchange { 2 } else { 1 });
             let moved = moved.filter(|_| error.is(meta::Error::DroppedWrites));
-            moved
-                .flat_map(|&(parent, name)| core.lookup(parent, name))
-                .for_each(|it| log_losses_below(&it.0));
+            for &(parent, name) in moved {
+                core.lookup(parent, name).iter().for_each(|it| log_refusal(&it.0, name));
+            }
         })
     }
 
@@ -449,45 +449,67 @@ impl Core {
         let mut state = inode.state.lock();
         let errors = state.errors.counts();
         self.committing(inode, &mut state, Self::sync)?;
-        state.errors.check_safe_since(&errors)
+        state.errors.check_safe_since(&errors).inspect_err(|_| {
+            // Meta refuses too, and makes the file unreadable.
+            self.update_loss_at_meta(inode, &mut state);
+            let _ = Guard::unlocked(&mut state, || check_losses(inode, &[]));
+        })
+    }
+
+    /// For a rename between volumes, which programs answer by copying. Returns the error that a rename within the volume would give
+    /// for lost writes.
+    fn loss_in(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Option<Error> {
+        let Entry::Inode((inode, _)) = self.lookup_in_volume(parent, name).ok()? else { return None };
+        if inode.state.lock().is_immutable {
+            return None;
+        }
+        let check_at_meta =
+            || check_losses(&inode, &[]).err().filter(|it| it.errno() == Errno::IO.raw_os_error());
+        self.prepare_to_publish(&inode).err().or_else(check_at_meta).inspect(|_| log_refusal(&inode, name))
     }
 
     fn prepare_to_move(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Option<Release>> {
         let Entry::Inode((inode, _)) = self.lookup_in_volume(parent, name)? else { return Ok(None) };
-        self.prepare_to_publish(&inode)?;
         let is_directory = inode.state.lock().is_directory();
-        if is_directory {
-            self.check_own_losses_below(&inode)?;
-        }
+        let outcome =
+            if is_directory { self.check_own_losses_below(&inode) } else { self.prepare_to_publish(&inode) };
+        outcome.inspect_err(|error| {
+            if !error.is_errno(Errno::INTR) {
+                log_refusal(&inode, name);
+            }
+        })?;
         Ok(self.release_early(&inode, true, is_directory))
     }
 
-    /// Meta checks the losses that it knows of in the rename itself. Only this client knows of the stores that it has dropped.
+    /// Meta checks the losses that it knows of in the rename itself. This client may have one that a sync on another host has cleared.
     fn check_own_losses_below(&self, directory: &Inode) -> Result<()> {
-        let inodes = self.inodes.of(directory.session.volume).into_iter();
-        let failed =
-            Vec::from_iter(inodes.filter(|it| it.state.lock().has_error_to_report()).map(|it| it.id));
-        let check = |files: &[InodeId]| {
-            directory.session.call(Operation::CheckLosses { directory: directory.id, files: files.to_vec() })
-        };
+        let mut failed = self.inodes.of(directory.session.volume);
+        failed.retain(|it| it.state.lock().has_error_to_report());
+        failed.iter().for_each(|it| self.update_loss_at_meta(it, &mut it.state.lock()));
+        let failed = Vec::from_iter(failed.iter().map(|it| it.id));
         // Every page is sent, so that a repeat finds nothing left to report.
-        let outcomes = Vec::from_iter(failed.chunks(meta::MAX_PAGE_ITEMS).map(check));
-        outcomes
-            .into_iter()
-            .try_for_each(|outcome| outcome.map(drop))
-            .inspect_err(|_| log_losses_below(directory))
+        let pages = failed.chunks(meta::MAX_PAGE_ITEMS);
+        Vec::from_iter(pages.map(|files| check_losses(directory, files))).into_iter().collect()
     }
 }
 
-fn log_losses_below(directory: &Inode) {
-    let is_directory = directory.state.lock().is_directory();
-    let ask = || directory.session.call(Operation::ListLosses { directory: directory.id });
-    if is_directory && let Ok(Reply::Names(paths)) = ask() {
-        for path in paths {
-            tracing::warn!(
-                "a directory's rename fails once, because {:?} below it has lost writes, or its writer is silent",
-                String::from_utf8_lossy(&path)
-            );
-        }
+fn check_losses(moved: &Inode, failed: &[InodeId]) -> Result<()> {
+    moved.session.call(Operation::CheckLosses { directory: moved.id, files: failed.to_vec() }).map(drop)
+}
+
+/// Names each file for which a rename has failed.
+fn log_refusal(moved: &Inode, name: &[u8]) {
+    let is_directory = moved.state.lock().is_directory();
+    let paths = match is_directory.then(|| moved.session.call(Operation::ListLosses { directory: moved.id }))
+    {
+        None => vec![name.to_vec()],
+        Some(Ok(Reply::Names(paths))) => paths,
+        Some(_) => Vec::new(),
+    };
+    for path in paths {
+        tracing::warn!(
+            "a rename fails because {:?} has lost writes, or may have; delete that file, save it again, or accept it with 'sync FILE'",
+            String::from_utf8_lossy(&path)
+        );
     }
 }

@@ -143,6 +143,10 @@ impl Core {
             }
             self.lease(inode, &mut state, Want::Read)?;
             file.check_reads(&state)?;
+            if state.may_be_unreadable || state.has_refused_stores() {
+                self.check_readable(inode, &mut state)?;
+                continue;
+            }
             state.frozen.check_not_lost(range)?;
             let (lease_generation, began) = (state.lease_generation, Moment::now());
             state.readers_awaited_until = state.readers_awaited_until.max(began + awaited);

@@ -227,6 +227,7 @@ impl PageLease {
             self.max_awaited = self.max_awaited.saturating_mul(2);
         }
         self.file.check_reads(state)?;
+        core.register_mapper(inode, state).map_err(Error::for_open_file)?;
         core.lease_for_pages(inode, state).map_err(Error::for_open_file)?;
         while state.has_outdated_program() {
             core.await_outdated_programs(state)?;

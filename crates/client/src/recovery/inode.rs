@@ -11,7 +11,8 @@ use catena_recovery::RecoveryTable;
 use catena_wire::meta::Unsynced;
 
 use super::records::{
-    Saved, SavedError, SavedFile, SavedLock, SavedLog, SavedMapping, SavedSharer, warn_if_unsaved,
+    Saved, SavedError, SavedFile, SavedLock, SavedLog, SavedMapping, SavedSharer, SavedWriteBacks,
+    warn_if_unsaved,
 };
 use crate::handle::errors::{ErrorCounts, FileErrors, LogFacts};
 use crate::handle::locks::Holder;
@@ -26,6 +27,7 @@ pub(crate) struct InodeRecords {
     locks: HashMap<SavedLock, Saved<SavedLock>>,
     sharers: HashMap<Holder, Saved<SavedSharer>>,
     pub mapping: Option<Box<Saved<SavedMapping>>>,
+    pub write_backs: Option<Saved<SavedWriteBacks>>,
 }
 
 impl InodeRecords {
@@ -37,6 +39,7 @@ impl InodeRecords {
             locks: HashMap::default(),
             sharers: HashMap::default(),
             mapping: None,
+            write_backs: None,
         }
     }
 
@@ -151,6 +154,13 @@ impl State {
         });
     }
 
+    pub fn save_write_backs(&mut self) {
+        let InodeRecords { table, write_backs, .. } = &mut self.records;
+        if write_backs.is_none() {
+            warn_if_unsaved(Saved::set(write_backs, table, SavedWriteBacks(self.id)));
+        }
+    }
+
     fn save_file(&mut self, has_unsynced_writes: bool) -> Result<()> {
         let (records, errors) = (&mut self.records, &self.errors);
         if !records.table.is_kept()
@@ -198,6 +208,7 @@ impl State {
             tracing::warn!(inode = %self.id, "unsynced writes are lost: {error}");
             self.errors.fail(error);
             self.errors.record_dropped_writes();
+            self.stores.has_lost_predecessors_writes = true;
         }
         (self.records.file, self.records.log) = (Some(Box::new(saved)), log.map(Box::new));
         self.save();

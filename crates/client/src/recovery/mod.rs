@@ -16,6 +16,7 @@
 //! | [`SavedKnownLoss`] | Has that handle report the dropped writes that other handles have reported since. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedLog`] | Lets a log go on if those are only appends. |
+//! | [`SavedWriteBacks`] | Tells meta that the file's unsynced writes, which may be stores, have been dropped. |
 //! | [`SavedMapping`] | Reports the file's dropped stores at its users' unlocks. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
 //! | [`SavedSharer`], [`SavedLostLock`] | Knows which locks are exclusive, and goes on stopping the holders of those that are lost. |
@@ -83,6 +84,8 @@ impl Client {
         let state = &mut inode.state.lock();
         self.core.record_write_back(inode, state);
         record_dropped_stores(inode, state, error);
+        let (core, inode) = (self.core.clone(), inode.clone());
+        self.core.tasks.run(move || core.update_loss_at_meta(&inode, &mut inode.state.lock()));
         Ok(())
     }
 }
@@ -118,6 +121,7 @@ impl Core {
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_open(saved));
         self.restore_locks()?;
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.restore_mapping(saved));
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.restore_write_backs(saved));
         self.sessions.all().iter().try_for_each(|session| self.keep_alive(session))
     }
 

@@ -134,6 +134,10 @@ pub(crate) struct SavedMapping {
     pub users: Vec<u32>,
 }
 
+/// A mapped file that has had a write-back, so that its unsynced writes may be stores.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedWriteBacks(pub InodeId);
+
 /// The request for which a handle was opened.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SavedOpen {
@@ -214,6 +218,10 @@ impl Value for SavedOpen {
 
 impl Value for SavedMetas {
     const KIND: Kind = Kind(78);
+}
+
+impl Value for SavedWriteBacks {
+    const KIND: Kind = Kind(93);
 }
 
 impl Value for SavedMapping {
@@ -382,6 +390,7 @@ mod tests {
         check(SavedSharer { inode, is_flock: true, owner: 6 }, Kind(75), &[0, 9, 1, 6]);
         check(SavedLostLock { handle: 7, was_exclusive: true }, Kind(76), &[0, 7, 1]);
         check(SavedOpen { handle: 7, request: 8 }, Kind(77), &[0, 7, 8]);
+        check(SavedWriteBacks(inode), Kind(93), &[0, 9]);
         check(SavedMapping { inode, users: vec![7, 8] }, Kind(85), &[0, 9, 2, 7, 8]);
         let addresses = vec![([10, 0, 0, 1], 80).into()];
         check(SavedMetas { volume: 3, addresses }, Kind(78), &[0, 3, 1, 0, 10, 0, 0, 1, 80]);

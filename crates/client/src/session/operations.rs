@@ -83,6 +83,7 @@ pub fn is_programs_change(operation: &Operation) -> bool {
         | Open { .. }
         | ReportOpens { .. }
         | ReportMapping { .. }
+        | ReportRefusedWrite { .. }
         | CheckLosses { .. }
         | ListLosses { .. }
         | CheckDoubts { .. }
@@ -126,6 +127,7 @@ pub fn changes_nothing(operation: &Operation) -> bool {
             | CheckNames { .. }
             | CheckReadersWait { .. }
             | ReportMapping { .. }
+            | ReportRefusedWrite { .. }
             | CheckLosses { .. }
             | ListLosses { .. }
             | GetXattr { .. }

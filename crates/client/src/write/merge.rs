@@ -179,6 +179,7 @@ impl Client {
         }
         let write_back = WriteBack { file: file.clone(), range: range.clone(), merge, _credit };
         core.record_write_back(inode, state);
+        state.save_write_backs();
         state.write_backs.queue.push_back(Arc::new(write_back));
         core.inodes.watch(inode, state);
         if state.pages.keepers.is_any() {
@@ -415,6 +416,7 @@ impl Core {
 /// Removes the first `count` write-backs from the queue.
 fn finish(inode: &Inode, state: &mut State, count: usize, outcome: Result<()>) {
     if let Err(error) = outcome {
+        state.note_cause_of_dropped_stores(&error);
         owner::record_dropped_stores(inode, state, error.for_open_file());
         state.drop_pages(true);
     }

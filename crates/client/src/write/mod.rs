@@ -162,6 +162,7 @@ impl Client {
                     let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
                     self.core
                         .write_copy(file, Position::At(range.start), step)
+                        .inspect_err(|error| file.note_refusal(error, range.end))
                         .map_err(|error| error.after_change_if(range.start > offset))?;
                     range.start = end;
                 }
@@ -190,7 +191,9 @@ impl Client {
         let is_plain_append = || !ends_with_sync && (kernel_offset.write_kind)() == WriteKind::Append;
         self.change(handle, is_plain_append, |file| {
             write_options.accepted.take_if(|_| file.options.sync || write_options.ends_with_sync);
-            self.core.write(file, position, bytes, write_options).map(drop)
+            let end = kernel_offset.offset.saturating_add(bytes.len() as u64);
+            let outcome = self.core.write(file, position, bytes, write_options);
+            outcome.map(drop).inspect_err(|error| file.note_refusal(error, end))
         })
     }
 
@@ -241,6 +244,7 @@ impl Client {
                 file.record_write_error(error);
             }
         })?;
+        file.take_refusal();
         if file.options.sync && resumes_a_log {
             self.sync_resumed_append(&file).map_err(Error::after_partial_change)?;
         } else if file.options.sync {

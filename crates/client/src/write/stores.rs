@@ -22,7 +22,7 @@ use rustix::io::Errno;
 
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
-use crate::recovery::{Saved, SavedMapping};
+use crate::recovery::{Saved, SavedMapping, SavedWriteBacks};
 use crate::{Caller, Client, Error, Lock, LockFamily, Result};
 
 /// What locks must know of one file's stores.
@@ -42,6 +42,13 @@ pub(crate) struct Stores {
     loss_at_meta: Option<Moment>,
     /// A call that changes `loss_at_meta` is in flight.
     is_updating_loss: bool,
+    /// A predecessor has died with unsynced writes to the file.
+    pub has_lost_predecessors_writes: bool,
+    /// They may include stores, and meta has yet to be told. An owner does not announce the stores that it buffers.
+    pub were_dropped_by_crash: bool,
+    pub mapper: crate::flaws::Mapper,
+    /// Some of the dropped stores found no room, so the file is [unreadable](crate::flaws).
+    are_refused: bool,
     /// The latest threads to open the file for writing or to read its pages. They may have unmapped it by the time that they unlock.
     pub users: Vec<u32>,
 }
@@ -69,6 +76,20 @@ impl State {
         if self.writable_opens > 0 && !std::mem::replace(&mut self.stores.is_mapped, true) {
             self.save_mapping();
         }
+    }
+
+    /// Call before stores are recorded as dropped. Programs that share memory have their own rule, and must read the file to rebuild it.
+    pub fn note_cause_of_dropped_stores(&mut self, cause: &Error) {
+        self.stores.are_refused =
+            self.has_refused_stores() || cause.is_lack_of_room() && !self.is_shared_memory();
+    }
+
+    pub fn is_shared_memory(&self) -> bool {
+        self.locks.has_locked_a_part() || self.stores.announced_in.is_some()
+    }
+
+    pub fn has_refused_stores(&self) -> bool {
+        self.stores.are_refused && self.errors.has_unreported()
     }
 
     pub fn may_have_modified_pages(&self) -> bool {
@@ -190,7 +211,7 @@ impl Core {
     /// Call after a release. An unlock must still report a closed file's dropped stores.
     pub fn forget_write_backs(&self, state: &mut State) {
         if state.writable_opens == 0 && state.errors.dropped_at().is_none() {
-            state.records.mapping = None;
+            (state.records.mapping, state.records.write_backs) = (None, None);
             if state.stores.has_had_write_backs() {
                 self.written_back.lock().remove(&state.id);
             }
@@ -209,6 +230,14 @@ impl Core {
             state.stores.loss_at_meta = state.errors.dropped_at();
         }
         self.forget_write_backs(state);
+    }
+
+    /// Adopts a predecessor's record, after [`Self::restore_mapping`].
+    pub fn restore_write_backs(&self, saved: Saved<SavedWriteBacks>) {
+        let Some(inode) = self.inodes.get(saved.0) else { return };
+        let state = &mut *inode.state.lock();
+        state.stores.were_dropped_by_crash = state.stores.has_lost_predecessors_writes;
+        state.records.write_backs = Some(saved).filter(|_| state.records.mapping.is_some());
     }
 
     fn sync_stores(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>, since: Moment) -> Result<()> {
@@ -256,8 +285,13 @@ impl Core {
             if loss == state.stores.loss_at_meta {
                 return;
             }
-            let report =
-                if is_unreported { MappingReport::UnreportedLoss } else { MappingReport::ReportedLoss };
+            state.stores.are_refused &= is_unreported;
+            let is_refusal = state.stores.are_refused && self.stores_flaws();
+            let report = match is_unreported {
+                true if is_refusal => MappingReport::RefusedStores,
+                true => MappingReport::UnreportedLoss,
+                false => MappingReport::ReportedLoss,
+            };
             state.stores.is_updating_loss = true;
             let outcome = Guard::unlocked(state, || self.report_mapping(inode, report));
             state.stores.is_updating_loss = false;

@@ -13,6 +13,7 @@ pub fn needs_witnesses(change: &Change, tree: &Tree) -> bool {
         | Change::Address { .. }
         | Change::Outcome { .. }
         | Change::LockedMapping { .. }
+        | Change::Mapper { .. }
         | Change::Locks { .. } => false,
         // A leader that lacks the end of some work does that work again.
         Change::WriteEpoch { write_epoch: None, .. }

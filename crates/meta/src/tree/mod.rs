@@ -89,6 +89,8 @@ pub struct Tree {
     pub proposals: BTreeMap<InodeId, Proposal>,
     pub gap_ends: GapEnds,
     pub sync_states: SyncStates,
+    pub flaws: BTreeMap<InodeId, Flaw>,
+    pub mappers: BTreeSet<(InodeId, ClientId)>,
     pub preallocations: BTreeMap<InodeId, Preallocation>,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
     pub locked_mappings: BTreeMap<InodeId, MappingState>,
@@ -171,6 +173,9 @@ impl Tree {
             Change::Locks { inode, locks } => {
                 set(&mut self.locks, inode, (!locks.is_empty()).then_some(locks))
             }
+            Change::Mapper { inode, client, present: true } => _ = self.mappers.insert((inode, client)),
+            Change::Mapper { inode, client, present: false } => _ = self.mappers.remove(&(inode, client)),
+            Change::Flaw { inode, flaw } => set(&mut self.flaws, inode, flaw),
             Change::LockedMapping { inode, state } => set(&mut self.locked_mappings, inode, state),
             Change::Session { client, state } => {
                 if state.is_none() {

@@ -153,6 +153,17 @@ pub struct SyncState {
     pub dropped_besides_appends: Serial,
 }
 
+/// What a file lacks, beyond what its [`SyncState`] says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Flaw {
+    /// The dropped writes up to this loss were all appends to a log.
+    LostTail { dropped: Serial },
+    /// Reads fail for as long as the file has dropped writes.
+    Unreadable,
+    /// A descriptor was closed after its last write, up to this offset, had been refused.
+    RefusedWrite { end: u64 },
+}
+
 /// An advisory lock, and the client that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldLock {
@@ -403,6 +414,10 @@ pub enum Change {
     Address { client: ClientId, address: IpAddr },
     /// What the snapshot with this ID lacks. Needs `Feature::SnapshotOmissions`.
     Omissions { id: u64, omissions: Option<Omissions> },
+    /// Needs `Feature::StoredFlaws`.
+    Flaw { inode: InodeId, flaw: Option<Flaw> },
+    /// The client may have the file mapped for writing. This can outlive its session. Needs `Feature::StoredFlaws`.
+    Mapper { inode: InodeId, client: ClientId, present: bool },
 }
 
 /// The space that `fallocate` has set aside for a file.

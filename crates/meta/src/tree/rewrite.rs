@@ -202,6 +202,14 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&(directory, interval_seconds), &schedule) in &tree.snapshots.schedules {
         changes.push(Change::Schedule { directory, interval_seconds, schedule: Some(schedule) });
     }
+    changes.extend(tree.mappers.iter().map(|&(inode, client)| Change::Mapper {
+        inode,
+        client,
+        present: true,
+    }));
+    for (&inode, &flaw) in &tree.flaws {
+        changes.push(Change::Flaw { inode, flaw: Some(flaw) });
+    }
     for (&inode, &state) in &tree.locked_mappings {
         changes.push(Change::LockedMapping { inode, state: Some(state) });
     }

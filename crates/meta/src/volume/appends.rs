@@ -532,7 +532,7 @@ impl Volume {
         let early = Vec::from_iter(self.early_appenders(inode));
         for client in Vec::from_iter(self.tree.writers_of(inode).chain(early.iter().copied())) {
             if self.may_have_unreclaimed_appends(inode, client) {
-                self.record_dropped(inode, Unsynced::Writes);
+                self.record_dropped(inode, Unsynced::Appends);
             }
         }
         let backlog = self.backlogs.get_mut(&inode).expect("it was just found");
@@ -710,7 +710,7 @@ impl Volume {
 
     fn lose(&mut self, inode: InodeId, record: &Record, loss: Loss) {
         if !record.caller_waits {
-            self.record_dropped(inode, Unsynced::Writes);
+            self.record_dropped(inode, Unsynced::Appends);
         }
         self.tell_writer_of_loss(inode, record, loss);
     }

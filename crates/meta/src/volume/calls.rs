@@ -69,6 +69,7 @@ impl Volume {
                 self.reply(ticket, Ok(Reply::Done));
             }
             Operation::Leave => {
+                self.forget_mappings_of(client);
                 self.end_session(client);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
@@ -385,8 +386,8 @@ impl Volume {
                 self.check_none_lost(client, *inode, Some(*oldest))?;
                 return Ok(Reply::Done);
             }
-            Operation::Sync { inode, known_loss, .. } => {
-                let loss = self.sync(waiter, *inode)?.loss_to_report(*known_loss);
+            Operation::Sync { inode, known_loss, is_for_close, .. } => {
+                let loss = self.sync_for_descriptor(waiter, *inode, *known_loss, *is_for_close)?;
                 return Ok(loss.map_or(Reply::Done, Reply::DroppedWrites));
             }
             Operation::TrimTail { inode } => return self.trim_tail(*inode, client).map(|()| Reply::Done),
@@ -423,7 +424,12 @@ impl Volume {
                 return Ok(Reply::Done);
             }
             Operation::CheckLosses { directory, files } => {
-                return self.report_losses_below(waiter, &[*directory], files).map(|()| Reply::Done);
+                self.sync_to_publish(waiter, *directory)?;
+                return self.sync_below(waiter, &[*directory], files).map(|()| Reply::Done);
+            }
+            &Operation::ReportRefusedWrite { inode, end } => {
+                self.record_refused_write(inode, end);
+                return Ok(Reply::Done);
             }
             Operation::ListLosses { directory } => return Ok(self.list_losses(*directory)),
             Operation::AwaitFence { inode } => {

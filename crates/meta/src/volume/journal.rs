@@ -52,6 +52,7 @@ impl Journal {
             | Change::Appending { inode, .. }
             | Change::Proposal { inode, .. }
             | Change::SyncState { inode, .. }
+            | Change::Flaw { inode, .. }
             | Change::Snapshot { snapshot: Some(Snapshot { root: inode, .. }), .. }
             | Change::Writer { inode, .. } => {
                 let before = || tree.inodes.get(&inode).map(|stored| stored.record.clone());

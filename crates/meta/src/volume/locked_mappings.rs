@@ -35,6 +35,9 @@ impl Volume {
         match report {
             MappingReport::PlainUser => return self.unspoil_if_unused(inode),
             MappingReport::UnreportedLoss => return self.record_dropped_stores(inode),
+            MappingReport::RefusedStores => return self.record_refused_stores(inode),
+            MappingReport::Writable => return self.set_mapper(inode, client, true),
+            MappingReport::Closed => return self.set_mapper(inode, client, false),
             // The sync that reports the loss clears it, as for any dropped write.
             MappingReport::ReportedLoss => return,
             MappingReport::Mapped | MappingReport::LostStores => {}

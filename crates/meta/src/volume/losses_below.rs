@@ -1,14 +1,15 @@
-//! A directory's rename reports the writes that have been lost below it, since programs publish a checkpoint in that way.
+//! A directory's rename does for the files below it what their own renames would, since programs publish a checkpoint in that way.
 //!
-//! It fails once for each file that has dropped writes, a chunk that is missing or in doubt, or a silent writer with unsynced ones. A repeat succeeds, so that a job that has
-//! been restarted can set its old directory aside. The files keep their own errors, and no lease is taken.
+//! It waits until the writes that had returned are durable, the caller's own too. It then fails for as long as a file lacks bytes,
+//! and makes such a file [unreadable](super::flaws).
 //!
-//! The reports are not stored, so a new leader makes them again.
+//! The exception is a log that has lost its tail, or whose writer is silent. That is reported once, and no lease is taken, so that a
+//! job that has been restarted can set its old directory aside. The reports are not stored, so a new leader makes them again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catena_types::InodeId;
-use catena_wire::meta::{Error, Kind, Name, Reply};
+use catena_types::{ClientId, InodeId};
+use catena_wire::meta::{Error, Kind, Name, Operation, Reply, Unsynced};
 
 use super::waiters::Waiter;
 use super::{Attempt, Volume};
@@ -20,6 +21,10 @@ const MAX_REPORTS: usize = 1 << 16;
 
 /// The path of each file whose loss has been reported, by that file and the directory whose rename has failed.
 pub type ReportedLosses = BTreeMap<(InodeId, InodeId), Name>;
+
+/// The files that each waiting call has yet to sync, by client, sequence number and directory. A file that enters the directory later
+/// is new, or is synced by its own rename or link. So a call walks the tree once, and busy writers cannot starve it.
+pub type SyncsBelow = BTreeMap<(ClientId, u64, InodeId), Vec<InodeId>>;
 
 impl Tree {
     /// Those of `wanted` that lie below a directory, each with a path. Files do not know their parents, so this walks the tree.
@@ -51,55 +56,92 @@ impl Tree {
 }
 
 impl Volume {
-    /// `moved` may include inodes that are no directories. The caller knows that the `failed` files have lost writes.
-    pub(super) fn report_losses_below(
-        &mut self,
-        waiter: &Waiter,
-        moved: &[InodeId],
-        failed: &[InodeId],
-    ) -> Attempt {
-        if !moved.iter().any(|&inode| self.tree.is_directory(inode)) {
+    /// `moved` may include inodes that are no directories. The caller has errors of its own to report for the `failed` files.
+    pub(super) fn sync_below(&mut self, waiter: &Waiter, moved: &[InodeId], failed: &[InodeId]) -> Attempt {
+        let directories = Vec::from_iter(moved.iter().copied().filter(|&it| self.tree.is_directory(it)));
+        if directories.is_empty() {
             return Ok(());
         }
-        let (mut lost, mut wanted) = self.files_at_risk(waiter);
-        lost.extend(failed);
+        for &directory in &directories {
+            self.await_writers_below(waiter, directory)?;
+        }
+        self.report_losses_below(waiter, &directories, failed)
+    }
+
+    fn await_writers_below(&mut self, waiter: &Waiter, directory: InodeId) -> Attempt {
+        let call = (waiter.client, waiter.sequence, directory);
+        let mut files = self.syncs_below.remove(&call).unwrap_or_else(|| self.begin_syncs(waiter, directory));
+        let mut outcome = Ok(());
+        while outcome.is_ok()
+            && let Some(&file) = files.last()
+        {
+            outcome = self.sync_member(waiter, file).inspect(|()| _ = files.pop());
+        }
+        self.syncs_below.insert(call, files);
+        outcome
+    }
+
+    /// Asks all the writers below the directory at once. Returns the files that the call must wait for.
+    fn begin_syncs(&mut self, waiter: &Waiter, directory: InodeId) -> Vec<InodeId> {
+        let sessions = &self.sessions;
+        self.syncs_below.retain(|(client, sequence, _), _| {
+            sessions.get(client).is_some_and(|session| session.tickets.contains_key(sequence))
+        });
+        let is_at_risk =
+            |&&(file, writer): &&(InodeId, ClientId)| self.may_have_unsynced_writes(file, writer);
+        let written =
+            self.tree.writers.iter().filter(is_at_risk).chain(&self.tree.mappers).map(|&(file, _)| file);
+        let appended = self.tree.appending.keys().copied().filter(|&file| self.backlogs.is_pending(file));
+        let files = self.tree.find_below(directory, &written.chain(appended).collect()).into_keys();
+        files.filter(|&file| self.sync_member(waiter, file).is_err()).collect()
+    }
+
+    fn sync_member(&mut self, waiter: &Waiter, file: InodeId) -> Attempt {
+        if self.is_log_of_silent_writer(file) {
+            return Ok(());
+        }
+        self.collect_stores(file)?;
+        // A client does not know which of its files are below the directory, so the leader syncs as a client that has no writes.
+        let leader = Waiter { client: ClientId(0), operation: Operation::Release, ..*waiter };
+        self.sync(&leader, file).map(drop)
+    }
+
+    fn is_log_of_silent_writer(&self, file: InodeId) -> bool {
+        let owner = self.leases.owner(file).filter(|&owner| !self.is_heard(owner));
+        owner.is_some_and(|owner| self.unsynced_of(file, owner) == Unsynced::Appends)
+    }
+
+    fn report_losses_below(&mut self, waiter: &Waiter, moved: &[InodeId], failed: &[InodeId]) -> Attempt {
+        let mut damaged = BTreeSet::new();
         if self.tree.doubts.count() > 0 || self.may_have_lost_files() {
             let links = moved.iter().flat_map(|&directory| self.tree.links_below(directory));
             let files = Vec::from_iter(links.map(|(_, link)| link.inode));
-            lost.extend(self.bad_files(waiter, &files, true)?);
+            damaged.extend(self.bad_files(waiter, &files, true)?);
         }
-        wanted.extend(&lost);
+        let logs =
+            self.tree.writers.iter().map(|&(file, _)| file).filter(|&it| self.is_log_of_silent_writer(it));
+        let lost = self.files_with_dropped_writes().chain(self.files_that_end_short());
+        let wanted = BTreeSet::from_iter(lost.chain(logs).chain(damaged.iter().chain(failed).copied()));
         let mut found = ReportedLosses::new();
         for &directory in moved {
             let below = self.tree.find_below(directory, &wanted).into_iter();
             found.extend(below.map(|(file, path)| ((file, directory), path)));
         }
-        if found.keys().all(|key| self.reported_losses.contains_key(key)) {
+        let (mut is_refused, mut outcome) = (false, Ok(()));
+        for key @ &(file, _) in found.keys() {
+            if self.unreported_loss(file) == Unsynced::Writes || self.ends_short(file) {
+                (is_refused, outcome) = (true, self.make_unreadable(file).and(outcome));
+            }
+            is_refused |= damaged.contains(&file) || !self.reported_losses.contains_key(key);
+        }
+        outcome?;
+        if !is_refused {
             return Ok(());
-        } else if found.keys().any(|(file, _)| !lost.contains(file)) {
-            return Err(self.wait_for_time());
         } else if self.reported_losses.len() > MAX_REPORTS {
             self.reported_losses.clear();
         }
         self.reported_losses.extend(found);
         Err(Error::DroppedWrites.into())
-    }
-
-    /// The files with a loss to report, and those with unsynced writes on a host that may have died just before the call. Such a host
-    /// is heard again, or counts as silent, within two seconds.
-    fn files_at_risk(&self, waiter: &Waiter) -> (BTreeSet<InodeId>, BTreeSet<InodeId>) {
-        let mut lost = BTreeSet::from_iter(self.files_with_dropped_writes());
-        let mut undecided = BTreeSet::new();
-        for &(file, writer) in &self.tree.writers {
-            if writer == waiter.client || !self.may_have_unsynced_writes(file, writer) {
-                continue;
-            } else if !self.is_heard(writer) {
-                lost.insert(file);
-            } else if self.sessions.get(&writer).is_some_and(|it| it.last_heard <= waiter.since) {
-                undecided.insert(file);
-            }
-        }
-        (lost, undecided)
     }
 
     pub(super) fn list_losses(&self, directory: InodeId) -> Reply {

@@ -41,6 +41,7 @@ mod contention;
 mod direct_appends;
 mod doubts;
 mod executions;
+mod flaws;
 mod followers;
 mod forfeits;
 mod gaps;
@@ -57,6 +58,7 @@ mod locks;
 mod long_writes;
 mod losses_below;
 mod lost_files;
+mod mappers;
 mod namespace;
 mod preallocations;
 mod proposals;
@@ -250,6 +252,8 @@ pub struct Volume {
     /// The same.
     unstored_omissions: snapshots::OmissionsById,
     reported_losses: losses_below::ReportedLosses,
+    syncs_below: losses_below::SyncsBelow,
+    unstored_flaws: BTreeMap<InodeId, crate::tree::Flaw>,
     quota_ledger: QuotaLedger,
     room: room::RoomLedger,
     cleanup: Cleanup,
@@ -301,6 +305,8 @@ impl Volume {
             unstored_sync_states: SyncStates::new(),
             unstored_omissions: BTreeMap::new(),
             reported_losses: BTreeMap::new(),
+            syncs_below: BTreeMap::new(),
+            unstored_flaws: BTreeMap::new(),
             quota_ledger: QuotaLedger::default(),
             room: Default::default(),
             barriers: Barriers::default(),

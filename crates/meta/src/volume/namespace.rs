@@ -406,11 +406,7 @@ impl Volume {
         if let Some((other, _)) = other.filter(|_| how == RenameMode::Exchange) {
             self.sync_to_publish(waiter, other)?;
         }
-        self.report_losses_below(
-            waiter,
-            if how == RenameMode::Exchange { &inodes } else { &inodes[..1] },
-            &[],
-        )?;
+        self.sync_below(waiter, if how == RenameMode::Exchange { &inodes } else { &inodes[..1] }, &[])?;
 
         self.set_entry(from, other.filter(|_| how == RenameMode::Exchange));
         self.set_entry(to, Some(moved));

@@ -661,6 +661,9 @@ impl Volume {
                 self.cover_write(inode, client, None);
             }
             let may_have_stores = self.may_have_stores(inode, client);
+            if !may_have_stores {
+                self.forget_mapper_without_pages(inode, client);
+            }
             self.edit_hold(inode, client, |hold| hold.expire(may_have_stores));
             self.drop_from_execution(inode, client);
             self.drop_from_followers(inode, client);

@@ -50,13 +50,28 @@ impl Volume {
         Ok(self.sync_state(inode))
     }
 
+    /// Returns the loss that the descriptor must report. A `close` clears no error, so a log's lost tail would fail every later one.
+    pub(super) fn sync_for_descriptor(
+        &mut self,
+        waiter: &Waiter,
+        inode: InodeId,
+        known_loss: Serial,
+        is_for_close: bool,
+    ) -> Attempt<Option<Serial>> {
+        let mut state = self.sync(waiter, inode)?;
+        state.dropped.take_if(|_| is_for_close && self.unreported_loss(inode) == Unsynced::Appends);
+        Ok(state.loss_to_report(known_loss))
+    }
+
     /// For a rename or a link, by which programs publish a finished file. Call it after the call's other recalls, whose
     /// leases are then withheld for as long as this waits.
     pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
-        match self.sync(waiter, inode)?.dropped {
-            Some(_) => Err(Error::DroppedWrites.into()),
-            None => self.check_intact(waiter, inode),
+        self.collect_stores(inode)?;
+        if self.sync(waiter, inode)?.dropped.is_some() || self.ends_short(inode) {
+            self.make_unreadable(inode)?;
+            return Err(Error::DroppedWrites.into());
         }
+        self.check_intact(waiter, inode)
     }
 
     /// A client becomes an appender only once no write depends on another client.
@@ -122,6 +137,9 @@ impl Volume {
         });
         self.record_writer(client, inode, true, claim.writer_report);
         self.record_long_write(client, inode, claim.long_write_report);
+        if claim.has_dropped_stores && !is_guest(client) {
+            self.record_dropped_stores(inode);
+        }
         if let Some(owner) = self.leases.owner(inode).filter(|&owner| self.has_other_writer(inode, owner))
             && self.may_have_unsynced_writes(inode, owner)
             && !self.tree.is_expired(owner)
@@ -201,8 +219,10 @@ impl Volume {
         if self.tree.write_epochs[&inode].owned {
             let is_new = self.leases.get(inode, writer).is_some_and(|hold| hold.is_new_owner);
             if is_new { Unsynced::Nothing } else { self.sync_state(inode).unsynced }
-        } else if self.has_range_lease(inode, writer) || self.may_have_unreclaimed_appends(inode, writer) {
+        } else if self.has_range_lease(inode, writer) {
             Unsynced::Writes
+        } else if self.may_have_unreclaimed_appends(inode, writer) {
+            Unsynced::Appends
         } else {
             Unsynced::Nothing
         }
@@ -215,6 +235,7 @@ impl Volume {
     pub(super) fn record_dropped(&mut self, inode: InodeId, lost: Unsynced) {
         if lost > Unsynced::Nothing && self.tree.file(inode).is_ok() {
             let serial = self.next_serial();
+            self.classify_loss(inode, lost, serial);
             self.edit_sync_state(inode, |state| state.dropped = Some(serial));
             // An overwrite may have reached its chain, although no commit has brought its time.
             self.grow(inode, 0);
@@ -223,8 +244,9 @@ impl Volume {
 
     /// For stores that a client has dropped. They never reached a chain, so the file's times stay as they are.
     pub(super) fn record_dropped_stores(&mut self, inode: InodeId) {
-        if self.tree.file(inode).is_ok() && self.sync_state(inode).dropped.is_none() {
+        if self.tree.file(inode).is_ok() && self.unreported_loss(inode) < Unsynced::Writes {
             let serial = self.next_serial();
+            self.classify_loss(inode, Unsynced::Writes, serial);
             self.edit_sync_state(inode, |state| state.dropped = Some(serial));
             self.tell_holders_of_loss(inode);
         }
@@ -246,6 +268,8 @@ impl Volume {
         // A client with a names lease opens the file without asking, and would take the loss for a later one.
         self.recall(inode, &[Right::Names], None)?;
         self.edit_sync_state(inode, |state| (state.dropped, state.reported) = (None, dropped));
+        self.set_flaw(inode, None);
+        self.forget_lost_mappers(inode);
         self.forget_reports_if_intact(inode);
         Ok(())
     }
@@ -255,6 +279,7 @@ impl Volume {
         self.edit_sync_state(inode, |state| {
             *state = SyncState { unsynced: state.unsynced, ..SyncState::default() }
         });
+        self.set_flaw(inode, None);
         self.forget_reports_if_intact(inode);
     }
 
@@ -263,6 +288,7 @@ impl Volume {
         for (inode, unstored) in std::mem::take(&mut self.unstored_sync_states) {
             self.edit_sync_state(inode, |state| *state = unstored);
         }
+        self.store_flaws();
         self.store_early_appends();
     }
 

@@ -369,7 +369,9 @@ impl Volume {
         }
         if size == 0 {
             self.forget_dropped_writes(inode);
+            self.forget_lost_mappers(inode);
         }
+        self.forget_refused_write(inode);
         self.cut_followed_sizes(inode, size);
         self.truncate_gaps(inode, size);
         self.inspect_missing_chunks(inode);

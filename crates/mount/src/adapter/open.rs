@@ -31,7 +31,11 @@ impl Adapter {
         self.list_if_readable(node, handle, request.flags)
             .inspect_err(|_| drop(self.client.release(handle)))?;
         let follow = |()| if follows { self.sizes.follow(inode, handle) } else { Ok(()) };
-        self.sizes.admit_open(node).and_then(follow).inspect_err(|_| _ = self.release(node, handle))?;
+        // `sync FILE` opens the file with `O_NONBLOCK`, and must be able to clear its loss.
+        let is_to_read = request.flags & (libc::O_ACCMODE | libc::O_NONBLOCK) == libc::O_RDONLY;
+        let check = |()| if is_to_read { self.client.check_readable(handle).errno() } else { Ok(()) };
+        let admitted = self.sizes.admit_open(node).and_then(follow).and_then(check);
+        admitted.inspect_err(|_| _ = self.release(node, handle))?;
         self.windows.prepare_open(Some(node));
         self.note_mapped(node);
         self.note_opened(node, header, handle, request.flags);

@@ -72,7 +72,8 @@ impl Adapter {
         is_allowed.then_some(()).ok_or(Errno::PERM)
     }
 
-    /// Whether the caller is known to be allowed to write the file, or owns it and so could allow herself.
+    /// Whether the caller is known to be allowed to write the file, or owns it and so could allow herself. Root needs its
+    /// capabilities, which it may lack in a container.
     pub(super) fn may_write(&self, node: u64, header: InHeader) -> bool {
         let touch = AttributeChanges { modified: Some(NewTime::Now), ..AttributeChanges::default() };
         let allows = |present @ Ownership { uid, gid, .. }| {
@@ -80,7 +81,7 @@ impl Adapter {
             rights.is_some() && check(header.uid, rights, present, touch).is_ok()
         };
         let ownership = || self.client.ownership(self.nodes.inode(node));
-        header.uid == 0 || ownership().is_ok_and(|present| header.uid == present.uid || allows(present))
+        ownership().is_ok_and(|present| header.uid == present.uid || allows(present))
     }
 
     /// Linux lets anyone call `chown(path, -1, -1)`. The caller gives the kernel the size in the answer whenever she next
@@ -96,6 +97,7 @@ impl Adapter {
         let is_by_stranger = AttributeChanges { clear_set_id: None, ..changes }
             == AttributeChanges::default()
             && SetIdRule::Write.apply(present.kind, present.permissions).is_none()
+            && header.uid != 0
             && !self.may_write(node, header);
         // In this order, so that an `open` at this moment either is seen, or waits.
         if is_by_stranger

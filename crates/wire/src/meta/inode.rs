@@ -324,6 +324,12 @@ pub enum MappingReport {
     UnreportedLoss,
     /// A sync has now reported it.
     ReportedLoss,
+    /// As `UnreportedLoss`, for stores that found no room. Reads of the file then fail. Needs `Feature::StoredFlaws`.
+    RefusedStores,
+    /// The client is about to read pages of a file that it has open for writing. Needs `Feature::StoredFlaws`.
+    Writable,
+    /// It no longer has the file open for writing, and its stores are durable or reported. Needs `Feature::StoredFlaws`.
+    Closed,
 }
 
 /// What a [`Lock`] asks for.

@@ -181,6 +181,9 @@ pub struct InodeInfo {
     /// Differs whenever the file has been written in between, whatever its times say. It is `u64::MAX` while the file has
     /// a write epoch. Since protocol version 11.
     pub last_write: Option<u64>,
+    /// Reads must fail, because the file lacks bytes. False holds for as long as a mode that is granted. Since protocol version 12.
+    #[serde(default)]
+    pub is_unreadable: bool,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.
@@ -338,4 +341,7 @@ pub struct Claim {
     /// As in a [`Release`].
     #[serde(default)]
     pub long_write_report: u64,
+    /// The client's predecessor may have died with stores that it had accepted. Since protocol version 12.
+    #[serde(default)]
+    pub has_dropped_stores: bool,
 }

@@ -734,6 +734,9 @@ pub enum Operation {
         known_loss: Serial,
         /// No longer used, and always false.
         is_appender: bool,
+        /// The loss of a log's tail does not count. Since protocol version 12.
+        #[serde(default)]
+        is_for_close: bool,
     },
     /// Says that a sync has reported a file's dropped writes to its caller. Renames then succeed, and so do syncs
     /// through descriptors that are opened later.
@@ -855,9 +858,9 @@ pub enum Operation {
         /// What the client has seen.
         report: MappingReport,
     },
-    /// Fails as a rename of the directory would if these files had dropped writes too. Since protocol version 10.
+    /// Syncs and fails as a rename would, and also reports these files if they are below the directory. Since protocol version 10.
     CheckLosses {
-        /// The directory that is about to be renamed.
+        /// The directory or the file that is about to be renamed.
         directory: InodeId,
         /// Files anywhere in the volume of which the client has dropped writes.
         files: Vec<InodeId>,
@@ -901,6 +904,14 @@ pub enum Operation {
     TrimTail {
         /// The file, which the caller no longer owns.
         inode: InodeId,
+    },
+    /// A descriptor is being closed whose last write was refused for lack of room. The file cannot be renamed or linked until it
+    /// has those bytes, or is truncated. Needs `Feature::StoredFlaws`.
+    ReportRefusedWrite {
+        /// The file that is being closed.
+        inode: InodeId,
+        /// Where the write would have ended.
+        end: u64,
     },
 }
 

@@ -123,7 +123,8 @@ mod tests {
         sketch.crash_process(1);
         for request in [write(0, 8, 1), READ, Request::Close] {
             assert!(excuses(&sketch, unsynced, request.clone()));
-            assert!([synced, reader, elsewhere].iter().all(|file| !excuses(&sketch, *file, request.clone())));
+            assert!([synced, reader].iter().all(|file| !excuses(&sketch, *file, request.clone())));
+            assert_eq!(excuses(&sketch, elsewhere, request.clone()), request == Request::Close);
         }
         let before_report = sketch.open_to_write(1, "unsynced");
         assert!(excuses(&sketch, before_report, Request::Close) && !excuses(&sketch, before_report, READ));

@@ -64,7 +64,7 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
             .any(|write| write.start < opened && may_be_dropped(history, write) && is_unreported(write))
 }
 
-/// Whether the call is a sync, a rename or a link of a file that a host which is meant had changed or created, and not
+/// Whether the call is a sync, a rename, a link or a [writer's close](is_vouching_close) of a file that a host which is meant had changed or created, and not
 /// synced or closed, when that host was lost or crashed. That is allowed until an `fsync` on any host has reported it,
 /// and afterwards once through each descriptor that was already open.
 ///
@@ -113,6 +113,7 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
     };
     let Timeline { hits, process_crashes, .. } = &history.timeline;
     (is_store(history, call)
+        || is_vouching_close(history, call)
         || matches!(call.request, Request::Sync { .. } | Request::Rename { .. } | Request::Link { .. }))
         && (hits.iter().any(|hit| hit.may_cost_session() && is_unreported(hit.host, hit.from, hit.until))
             || process_crashes.iter().any(|crash| is_unreported(crash.host, crash.from, crash.until)))
@@ -162,6 +163,12 @@ fn reports_dropped_stores(history: &History, call: &Call) -> bool {
     is_store(history, call)
         && failed_stores().filter(is_dropped).any(is_outstanding)
         && failed_stores().filter(is_report).count() < failed_stores().filter(is_dropped).count()
+}
+
+/// Whether the call closes a descriptor that may write, and does not append. It then covers other hosts' writes too.
+fn is_vouching_close(history: &History, call: &Call) -> bool {
+    call.request == Request::Close
+        && history.mode(call).is_some_and(|mode| !matches!(mode.access, Access::Read | Access::Append))
 }
 
 /// A store to a mapping ends with `msync`.

@@ -5,7 +5,7 @@
 //! itself.
 //!
 //! Only a *frail* host, which faults may silence for longer than its lease, may get errors, except that any host's sync,
-//! rename or link may report that a frail host has lost writes. Its writes since the file's last sync are *optional*.
+//! rename, link or writer's close may report that a frail host has lost writes, and reads may fail after such a rename or link. Its writes since the file's last sync are *optional*.
 //! They must still take effect during their calls, so one
 //! that lands late, over another host's write, is caught.
 //!
@@ -95,7 +95,45 @@ fn follows_unsynced_write(call: &Call, calls: &[Call]) -> bool {
 }
 
 fn may_report_a_loss(call: &Call, calls: &[Call]) -> bool {
-    may_be_first_report(call, calls) || may_repeat_a_report(call, calls)
+    may_be_first_report(call, calls) || may_repeat_a_report(call, calls) || may_report_a_mapping(call, calls)
+}
+
+/// The renames and links that may have been refused by the end of the call, and may concern its file. A failed open does not
+/// say which file it found.
+fn refusals<'a>(call: &'a Call, calls: &'a [Call]) -> impl Iterator<Item = &'a Call> {
+    let may_concern = |it: &&Call| match it.request {
+        Request::Rename(..) => true,
+        Request::Link(_) => {
+            it.inode == call.inode || matches!(call.request, Request::Open(..) | Request::Rename(..))
+        }
+        _ => false,
+    };
+    let has_failed = |it: &&Call| matches!(it.errno(), Some(libc::EIO | libc::EINTR | libc::ESTALE));
+    calls.iter().filter(may_concern).filter(has_failed).filter(|it| it.time.start <= call.time.end)
+}
+
+/// Whether a rename or a link may have found the file mapped by a host that had it open for writing, and had expired.
+fn may_report_a_mapping(call: &Call, calls: &[Call]) -> bool {
+    let is_about = |it: &Call| it.inode == call.inode || matches!(call.request, Request::Rename(..));
+    let was_open_for_writing = |peek: &Call| {
+        let mut own = calls.iter().filter(|it| (&it.host, it.inode) == (&peek.host, peek.inode));
+        own.any(|it| matches!(it.request, Request::Open(_, opening) if !opening.read_only))
+    };
+    let peeks =
+        calls.iter().filter(|it| matches!(it.request, Request::Peek(_)) && it.may_expire() && is_about(it));
+    peeks
+        .filter(|it| was_open_for_writing(it))
+        .any(|peek| refusals(call, calls).any(|it| peek.time.start <= it.time.end))
+}
+
+/// Whether the call reads a file whose rename or link has been refused for a loss that may still be unreported.
+fn may_be_unreadable(call: &Call, calls: &[Call]) -> bool {
+    let is_lost = |it: &Call| may_be_first_report(it, calls) || may_report_a_mapping(it, calls);
+    match call.request {
+        Request::Open(_, opening) => opening.read_only && refusals(call, calls).any(is_lost),
+        Request::Read(_) | Request::Peek(_) => refusals(call, calls).next().is_some() && is_lost(call),
+        _ => false,
+    }
 }
 
 /// Whether a frail host had begun to write or create the call's file, and has made a change to it that no sync had saved
@@ -156,6 +194,11 @@ fn is_synchronous(call: &Call, calls: &[Call]) -> bool {
     through_descriptor(call, calls).any(|it| matches!(it.request, Request::Open(_, opening) if opening.sync))
 }
 
+fn is_writable(call: &Call, calls: &[Call]) -> bool {
+    through_descriptor(call, calls)
+        .any(|it| matches!(it.request, Request::Open(_, opening) if !opening.read_only))
+}
+
 fn is_log(call: &Call, calls: &[Call]) -> bool {
     calls.iter().any(|it| it.inode == call.inode && matches!(it.request, Request::Append { .. }))
 }
@@ -165,7 +208,7 @@ fn opens_to_empty(call: &Call) -> bool {
     matches!(call.request, Request::Open(_, Opening { truncate: true, .. }))
 }
 
-/// Whether the call is its descriptor's first sync since another one made the first report of a loss while it was open.
+/// Whether the call is its descriptor's first sync or close since another one made the first report of a loss while it was open.
 fn may_repeat_a_report(call: &Call, calls: &[Call]) -> bool {
     let on_file = || calls.iter().filter(|it| it.inode == call.inode);
     let is_own = |it: &&Call| (&it.host, it.thread) == (&call.host, call.thread);
@@ -174,7 +217,7 @@ fn may_repeat_a_report(call: &Call, calls: &[Call]) -> bool {
     let Some(checked_at) = checks.map(|it| it.time.start).max() else { return false };
     let mut reports =
         on_file().filter(|it| !is_own(it) && matches!(it.request, Request::Sync) && it.errno().is_some());
-    matches!(call.request, Request::Sync)
+    matches!(call.request, Request::Sync | Request::Close)
         && reports.any(|it| {
             it.time.end > checked_at && it.time.start < call.time.end && may_be_first_report(it, calls)
         })
@@ -238,6 +281,8 @@ fn is_possible(call: &Call, calls: &[Call]) -> bool {
         {
             true
         }
+        (Request::Close, libc::EIO) if is_writable(call, calls) && may_report_a_loss(call, calls) => true,
+        (_, libc::EIO) if may_be_unreadable(call, calls) => true,
         _ if reports_lost_stores(call) => true,
         (Request::Read(_), libc::EIO) if call.only_crashes() => follows_unsynced_write(call, calls),
         (request, libc::EIO | libc::ESTALE) if call.only_crashes() => !survives_a_crash(request),
@@ -296,6 +341,12 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
     };
     let steps = |call: &Call| match (&call.request, &call.answer) {
         _ if call.inode != Some(inode) || call.errno() == Some(libc::EINTR) => Vec::new(),
+        // A page that fails counts as zeros, or as nothing.
+        (Request::Peek(_), Answer::Cells(cells))
+            if cells.iter().all(|&cell| cell == 0) && may_be_unreadable(call, calls) =>
+        {
+            Vec::new()
+        }
         // A crash alone is no reason for a page to fail, so this one must lie past the end of the file.
         (&Request::Peek(at), Answer::Cells(cells))
             if cells.is_empty() && call.only_crashes() && !follows_unsynced_write(call, calls) =>

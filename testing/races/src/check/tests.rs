@@ -371,3 +371,14 @@ fn only_a_lock_call_that_outlasts_its_hosts_lease_may_be_granted_twice() {
     };
     assert!(is_explained(SMALL, &history(13_000)) && !is_explained(SMALL, &history(5_000)));
 }
+
+#[test]
+fn a_read_may_fail_only_after_a_link_has_been_refused_for_a_loss() {
+    let (frail, lost) = (|call| Call { is_frail: true, ..call }, || Answer::Failed(libc::EIO));
+    let history = |report| {
+        let failed_read = Call { answer: lost(), ..read(6..7, &[]) };
+        [frail(write(0, 0..1, 0, 1..3)), call(1, 2..3, report, lost()), failed_read]
+    };
+    assert!(is_explained(SMALL, &history(Request::Link('b'))));
+    assert!(!is_explained(SMALL, &history(Request::Sync)));
+}

@@ -96,6 +96,7 @@ impl Volume {
             origins: self.tree.origins_of_view(&view),
             lost: pairs(view.record.lost()),
             has_dropped_writes: false,
+            is_unreadable: false,
             reported_loss: Default::default(),
             is_followed: false,
             is_dense: self.tree.is_dense_view(&view),

@@ -172,6 +172,7 @@ fn a_new_session_gets_no_lease_by_claiming_it() {
         writer_report: 0,
         long_write_report: 0,
         may_have_stores: false,
+        has_dropped_stores: false,
         executes: false,
     };
     let joined = rig.post_as_guest(Request::Join(join(Some(floor), vec![claim])));
@@ -289,6 +290,7 @@ fn a_guest_cannot_stop_an_owner_from_buffering_by_claiming_to_append() {
         writer_report: 0,
         long_write_report: 0,
         may_have_stores: false,
+        has_dropped_stores: false,
         executes: false,
     };
     let join = |floor| {

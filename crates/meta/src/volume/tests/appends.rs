@@ -206,6 +206,7 @@ fn appends_wait_for_their_chain_while_the_last_chunk_may_be_overwritten_under_an
                 writer_report: 0,
                 long_write_report: 0,
                 may_have_stores: false,
+                has_dropped_stores: false,
                 executes: false,
             }],
         );

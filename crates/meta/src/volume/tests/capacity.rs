@@ -53,6 +53,7 @@ fn killed_processes_never_keep_a_mount_out_and_soon_make_room_for_others() {
         writer_report: 0,
         long_write_report: 0,
         may_have_stores: false,
+        has_dropped_stores: false,
         executes: false,
     };
     assert!(rig.rejoin(A, vec![claim]).lost.is_empty());
@@ -106,6 +107,7 @@ fn the_guests_with_one_credentials_file_cannot_hold_inodes_without_limit() {
             writer_report: 0,
             long_write_report: 0,
             may_have_stores: false,
+            has_dropped_stores: false,
             executes: false,
         }
     }));
@@ -138,6 +140,7 @@ fn bare_claim(inode: InodeId) -> Claim {
         writer_report: 0,
         long_write_report: 0,
         may_have_stores: false,
+        has_dropped_stores: false,
         executes: false,
     }
 }

@@ -86,6 +86,7 @@ fn a_new_leader_announces_nothing_until_the_followers_have_claimed() {
             writer_report: 0,
             long_write_report: 0,
             may_have_stores: false,
+            has_dropped_stores: false,
             executes: false,
         }]
     };

@@ -45,6 +45,7 @@ fn a_lost_holders_lock_passes_on_only_once_nobody_can_write_before_the_fence() {
                     writer_report: 0,
                     long_write_report: 0,
                     may_have_stores: false,
+                    has_dropped_stores: false,
                     executes: false,
                 }],
             );
@@ -133,6 +134,7 @@ fn an_expired_writer_is_fenced_at_once_if_others_write_without_asking() {
         writer_report: 0,
         long_write_report: 0,
         may_have_stores: false,
+        has_dropped_stores: false,
         executes: false,
     };
     assert_eq!(rig.rejoin(A, vec![claim]).lost, [inode]);

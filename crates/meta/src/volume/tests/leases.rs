@@ -125,6 +125,7 @@ fn a_silent_owner_keeps_a_file_that_nobody_wants() {
             writer_report: 0,
             long_write_report: 0,
             may_have_stores: false,
+            has_dropped_stores: false,
             executes: false,
         }],
     );
@@ -217,6 +218,7 @@ fn shared_writers_that_fall_silent_together_lose_nothing_until_one_has_been_back
         writer_report: 0,
         long_write_report: 0,
         may_have_stores: false,
+        has_dropped_stores: false,
         executes: false,
     };
     assert!(rig.rejoin(A, vec![claim]).lost.is_empty());
@@ -421,6 +423,7 @@ fn a_lock_outlives_the_leader_but_not_its_holders_lease() {
                 writer_report: 0,
                 long_write_report: 0,
                 may_have_stores: false,
+                has_dropped_stores: false,
                 executes: false
             }]
         )

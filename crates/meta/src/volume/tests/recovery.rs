@@ -86,6 +86,7 @@ fn a_new_leader_waits_only_until_every_session_has_reclaimed() {
                 writer_report: 0,
                 long_write_report: 0,
                 may_have_stores: false,
+                has_dropped_stores: false,
                 executes: false
             }]
         )
@@ -148,6 +149,7 @@ fn a_new_leader_keeps_an_unlinked_file_for_whoever_may_have_it_open() {
                 writer_report: 0,
                 long_write_report: 0,
                 may_have_stores: false,
+                has_dropped_stores: false,
                 executes: false
             }]
         )
@@ -201,6 +203,7 @@ fn silent_holder_of_an_unlinked_file(failovers: usize) -> (Rig, Claim) {
             writer_report: 0,
             long_write_report: 0,
             may_have_stores: false,
+            has_dropped_stores: false,
             executes: false,
         },
     )
@@ -318,6 +321,7 @@ fn a_release_that_is_retried_through_a_new_leader_does_not_end_a_later_grant() {
             writer_report: 0,
             long_write_report: 0,
             may_have_stores: false,
+            has_dropped_stores: false,
             executes: false,
         }],
     );
@@ -372,6 +376,7 @@ fn a_returning_session_is_awaited_until_it_has_heard_that_its_leases_are_void() 
         writer_report: 0,
         long_write_report: 0,
         may_have_stores: false,
+        has_dropped_stores: false,
         executes: false,
     }];
     rig.post(Request::Join(Join {
@@ -410,6 +415,7 @@ fn a_grant_of_ownership_that_was_lost_with_the_leader_is_recalled() {
             writer_report: 0,
             long_write_report: 0,
             may_have_stores: false,
+            has_dropped_stores: false,
             executes: false,
         }],
     );

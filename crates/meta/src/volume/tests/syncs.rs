@@ -9,7 +9,7 @@ use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 /// Through a descriptor that has just been opened.
 fn sync(inode: InodeId) -> Operation {
-    Operation::Sync { inode, known_loss: Serial(u64::MAX), is_appender: false }
+    Operation::Sync { inode, known_loss: Serial(u64::MAX), is_appender: false, is_for_close: false }
 }
 
 fn has_dropped_writes(rig: &mut Rig, inode: InodeId) -> bool {
@@ -153,7 +153,8 @@ fn an_appender_that_a_new_leader_does_not_know_of_is_told_of_lost_appends() {
     let (inode, _) = shared_file(&mut rig);
     order(&mut rig, A, inode, 1);
     lose_with_the_leader(&mut rig);
-    let appenders_sync = Operation::Sync { inode, known_loss: Serial(0), is_appender: true };
+    let appenders_sync =
+        Operation::Sync { inode, known_loss: Serial(0), is_appender: true, is_for_close: false };
     assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
 }
 
@@ -216,12 +217,14 @@ fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
         writer_report: 0,
         long_write_report: 0,
         may_have_stores: false,
+        has_dropped_stores: false,
         executes: false,
     };
     rig.rejoin(B, vec![claim]);
     rig.rejoin(C, vec![]);
     expire(&mut rig, A);
-    let appenders_sync = Operation::Sync { inode, known_loss: Serial(0), is_appender: true };
+    let appenders_sync =
+        Operation::Sync { inode, known_loss: Serial(0), is_appender: true, is_for_close: false };
     assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
 }
 

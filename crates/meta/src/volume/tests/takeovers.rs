@@ -38,6 +38,7 @@ pub(super) fn open(inode: InodeId, locked: bool) -> Claim {
         writer_report: 0,
         long_write_report: 0,
         may_have_stores: false,
+        has_dropped_stores: false,
         executes: false,
     }
 }

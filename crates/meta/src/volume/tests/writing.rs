@@ -57,6 +57,7 @@ fn a_lost_owner_is_fenced_before_anyone_reads_and_its_unpublished_chunks_are_gar
                 writer_report: 0,
                 long_write_report: 0,
                 may_have_stores: false,
+                has_dropped_stores: false,
                 executes: false
             }]
         )

@@ -553,6 +553,7 @@ impl Client {
                 writer_report: self.descriptors.report(inode),
                 long_write_report: 0,
                 may_have_stores: false,
+                has_dropped_stores: false,
                 executes: false,
             })
         };

@@ -245,6 +245,7 @@ fn a_deletion_recalls_the_snapshots_name_even_across_a_failover() {
         writer_report: 0,
         long_write_report: 0,
         may_have_stores: false,
+        has_dropped_stores: false,
         executes: false,
     };
     assert_eq!(rig.rejoin(B, vec![claim]).lost, []);

@@ -1,0 +1,288 @@
+"""No call vouches for a file that lacks bytes, and no program publishes one in a roundabout way."""
+
+import errno
+import os
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from harness import (
+    MIB,
+    Lab,
+    Mapping,
+    attempt,
+    eventually,
+    expect,
+    known_issue,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
+from test_lost_locks import is_eio
+from test_mapped_stores import opened
+
+SLICE = 34 * MIB
+QUOTA = 16 * MIB
+
+
+def sync(path: Path, flags: int = os.O_RDWR) -> None:
+    descriptor = os.open(path, flags)
+    try:
+        os.fsync(descriptor)
+    finally:
+        attempt(os.close, descriptor)
+
+
+def cut_and_close(path: Path) -> None:
+    os.ftruncate(descriptor := opened(path), 1)
+    os.close(descriptor)
+
+
+def run(lab: Lab, *words: object) -> None:
+    if lab.run(*words, check=False).status != 0:
+        raise OSError(errno.EIO, "the command has failed")
+
+
+def beside(path: Path) -> Path:
+    return path.with_name(f"{path.name}.final")
+
+
+def elsewhere(lab: Lab, shard: Path) -> Path:
+    return lab.path(1, f"volume-1/{shard.parent.name}")
+
+
+def retry_rename(path: Path) -> None:
+    if attempt(os.rename, path, beside(path)) is not None:
+        os.rename(path, beside(path))
+
+
+def link_or_copy(lab: Lab, shard: Path) -> None:
+    if attempt(os.link, shard, beside(shard)) is not None:
+        run(lab, "cp", shard, beside(shard))
+
+
+Call = Callable[[Lab, Path], object]
+# Each is given a shard on the second host, in a directory of its own.
+PUBLISHING: dict[str, Call] = {
+    "rename": lambda _, shard: retry_rename(shard),
+    "link, or else cp": link_or_copy,
+    "rename of the directory": lambda _, shard: retry_rename(shard.parent),
+    "shutil.move": lambda _, shard: shutil.move(shard, beside(shard)),
+    "shutil.move of the directory": lambda _, shard: shutil.move(shard.parent, beside(shard.parent)),
+    "mv to another volume": lambda lab, shard: run(lab, "mv", shard, elsewhere(lab, shard)),
+    "mv of the directory to another volume": lambda lab, shard: run(
+        lab, "mv", shard.parent, elsewhere(lab, shard)
+    ),
+}
+SYNCING: dict[str, Call] = {
+    "fsync": lambda _, shard: sync(shard),
+    "fsync of a reader": lambda _, shard: sync(shard, os.O_RDONLY),
+    "close": lambda _, shard: cut_and_close(shard),
+}
+READING: dict[str, Call] = {
+    "read": lambda _, shard: read_file(shard),
+    "copy": lambda _, shard: shutil.copyfile(shard, beside(shard)),
+}
+
+
+def nothing(lab: Lab, shards: list[Path]) -> None:
+    for shard in shards:
+        os.write(opened(shard), b"unsynced")
+
+
+def dead_host(lab: Lab, shards: list[Path]) -> None:
+    nothing(lab, shards)
+    lab.kill("mount-0")
+
+
+def crashed_mount(lab: Lab, shards: list[Path]) -> None:
+    for shard in shards:
+        write_file(shard, b"synced")
+        os.pwrite(opened(shard), b"unsynced", 6)
+    lab.crash("mount-0")
+
+
+def set_quota(lab: Lab) -> None:
+    lab.admin("quota", "--volume", 0, "--bytes", QUOTA)
+
+
+def refused_stores(lab: Lab, shards: list[Path]) -> None:
+    set_quota(lab)
+    fill(lab.path(0, "filler"))
+    for shard in shards:
+        os.ftruncate(file := opened(shard), 2 * QUOTA)
+        mapping = Mapping(file, 2 * QUOTA)
+        os.close(file)
+        mapping.store(2 * QUOTA - 6, b"stored")
+        mapping.unmap()
+
+
+def fill(path: Path) -> int:
+    """Writes until the quota refuses, and closes the file as a finaliser does. Returns the size."""
+    file = opened(path)
+    while not isinstance(outcome := attempt(os.write, file, bytes(MIB)), OSError):
+        assert os.fstat(file).st_size < 8 * QUOTA, "the quota does not hold"
+    assert outcome.errno == errno.EDQUOT, outcome
+    os.close(file)
+    return path.stat().st_size
+
+
+def refused_last_write(lab: Lab, shards: list[Path]) -> None:
+    set_quota(lab)
+    for shard in shards:
+        fill(shard)
+
+
+# A refused write never returned, so a sync has nothing to report.
+# Refused stores are reported to nobody, so even reads fail.
+FAILING_CALLS = {
+    dead_host: PUBLISHING | SYNCING,
+    crashed_mount: PUBLISHING | SYNCING,
+    refused_stores: PUBLISHING | SYNCING | READING,
+    refused_last_write: PUBLISHING,
+    nothing: {},
+}
+
+
+@pytest.mark.parametrize("loss", FAILING_CALLS, ids=lambda loss: loss.__name__)
+def test_each_call_that_vouches_for_a_file_fails_after_each_kind_of_loss(
+    lab: Lab, loss: Callable[[Lab, list[Path]], None]
+) -> None:
+    lab.up("--volumes=2")
+    calls = PUBLISHING | SYNCING | READING
+    shards = {name: f"draft-{number}/shard" for number, name in enumerate(calls)}
+    for shard in shards.values():
+        lab.path(0, shard).parent.mkdir()
+    loss(lab, [lab.path(0, shard) for shard in shards.values()])
+    outcomes = {
+        name: attempt(call, lab, lab.path(1, shards[name]), seconds=60) for name, call in calls.items()
+    }
+    failed = {name for name, outcome in outcomes.items() if isinstance(outcome, OSError)}
+    expect(failed == FAILING_CALLS[loss].keys(), f"the calls give {outcomes}")
+
+
+@pytest.mark.parametrize("renamer", [0, 1])
+def test_a_directorys_rename_makes_the_files_below_it_durable(lab: Lab, renamer: int) -> None:
+    lab.up()
+    lab.path(0, "draft/deeper").mkdir(parents=True)
+    shards = {name: os.urandom(MIB) for name in ("first", "deeper/second")}
+    for name, data in shards.items():
+        os.write(opened(lab.path(0, f"draft/{name}")), data)
+    os.rename(lab.path(renamer, "draft"), lab.path(renamer, "final"))
+    lab.crash("mount-0")
+    for name, data in shards.items():
+        found = attempt(read_file, lab.path(1, f"final/{name}"))
+        expect(found == data, f"{name} has {summary(found)}")
+
+
+@pytest.mark.parametrize("cure", ["sync", "save again"])
+@pytest.mark.parametrize("renamer", [0, 1])
+def test_a_file_whose_rename_was_refused_is_unreadable_until_it_is_cured(
+    lab: Lab, renamer: int, cure: str
+) -> None:
+    lab.up()
+    crashed_mount(lab, [lab.path(0, "draft")])
+    paths, draft = lab.paths("draft"), lab.path(renamer, "draft")
+    assert [read_file(path) for path in paths] == [b"synced"] * 2
+    readers = [os.open(path, os.O_RDONLY) for path in paths]
+    write_file(beside(draft), b"the last good one")
+    expect(is_eio(attempt(shutil.move, draft, beside(draft))), "the file is published")
+    expect(read_file(beside(draft)) == b"the last good one", "the copy has emptied its destination")
+    expect(all(is_eio(attempt(os.pread, reader, 6, 0)) for reader in readers), "an open file can be read")
+    expect('"draft" has lost writes' in lab.log(f"mount-{renamer}"), "the log does not name the file")
+    expect(all(is_eio(attempt(read_file, path)) for path in paths), "the file can be read")
+    lab.kill("meta-0")
+    lab.do("start", "meta-0")
+    expect(all(is_eio(attempt(read_file, path)) for path in paths), "a new leader lets it be read")
+    if cure == "sync":
+        lab.run("sync", draft, check=False)
+    else:
+        write_file(draft, b"synced")
+    expect([attempt(read_file, path) for path in paths] == [b"synced"] * 2, "the file stays unreadable")
+    expect(attempt(os.rename, draft, beside(draft)) is None, "the rename stays refused")
+
+
+def test_a_logs_lost_tail_fails_one_rename_of_its_directory_and_no_read_or_close(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("run/log")
+    here.parent.mkdir()
+    write_file(here, b"one\n")
+    os.write(os.open(here, os.O_WRONLY | os.O_APPEND), b"two\n")
+    lab.crash("mount-0")
+    outcomes = [attempt(os.rename, there.parent, lab.path(1, "old")) for _ in range(2)]
+    expect(is_eio(outcomes[0]) and outcomes[1] is None, f"a rename and its repeat give {outcomes}")
+    log = lab.path(1, "old/log")
+    with open(log, "ab") as file:
+        file.write(b"three\n")
+    os.pwrite(descriptor := opened(log), b"one", 0)
+    os.close(descriptor)
+    expect(read_file(log) == b"one\nthree\n", "the log is damaged")
+    expect(is_eio(attempt(sync, log)), "the log has lost its error")
+
+
+@pytest.mark.parametrize("crash", ["before", "after"])
+def test_a_close_saves_another_hosts_slice_or_fails(lab: Lab, crash: str) -> None:
+    lab.up()
+    write_file(lab.path(0, "checkpoint"), b"")
+    os.truncate(lab.path(0, "checkpoint"), 4 * SLICE)
+    files, data = [opened(path) for path in lab.paths("checkpoint")], os.urandom(MIB)
+    for offset in range(0, SLICE, MIB):
+        for rank, file in enumerate(files):
+            os.pwrite(file, data, 2 * rank * SLICE + offset)
+    if crash == "before":
+        lab.crash("mount-1")
+    closed = attempt(os.close, files[0])
+    if crash == "after":
+        assert closed is None
+        lab.crash("mount-1")
+    found = read_file(lab.path(0, "checkpoint"), 3 * SLICE - MIB, MIB)
+    expect(found == data or is_eio(closed), f"the close gives {closed}, and the slice has {summary(found)}")
+
+
+@pytest.mark.parametrize("then", ["resume", "save less", "truncate"])
+def test_a_file_whose_refused_write_has_been_dealt_with_can_be_renamed(lab: Lab, then: str) -> None:
+    lab.up()
+    set_quota(lab)
+    size = fill(draft := lab.path(0, "draft"))
+    lab.admin("quota", "--volume", 0, "--bytes", 8 * QUOTA)
+    if then == "resume":
+        wait_until(lambda: attempt(write_file, draft, bytes(MIB), size) is None, "there is room")
+    elif then == "save less":
+        write_file(draft, b"less")
+    else:
+        os.truncate(draft, size)
+    expect(attempt(os.rename, draft, beside(draft)) is None, "the rename is refused")
+
+
+def test_syncfs_works_once_another_host_has_deleted_the_file_that_lost_writes(lab: Lab) -> None:
+    lab.up()
+    os.write(writer := opened(lab.path(0, "draft")), b"unsynced")
+    lab.crash("mount-0")
+    assert is_eio(attempt(os.close, writer))
+    lab.catena("remount", lab.path(0, ""))
+    os.unlink(lab.path(1, "draft"))
+    expect(eventually(lambda: lab.run("sync", "-f", lab.path(0), check=False).status == 0, 15), "it fails")
+
+
+def test_root_without_capabilities_cannot_clear_another_users_loss(lab: Lab) -> None:
+    lab.up()
+    write_file(draft := lab.path(1, "draft"), b"")
+    os.chown(draft, 1000, 1000)
+    os.chmod(draft, 0o644)
+    crashed_mount(lab, [lab.path(0, "draft")])
+    lab.run("setpriv", "--bounding-set=-all", "--inh-caps=-all", "sync", draft, check=False)
+    expect(is_eio(attempt(os.rename, draft, beside(draft))), "the file is published")
+    lab.run("sync", draft, check=False)
+    expect(attempt(os.rename, draft, beside(draft)) is None, "root with its capabilities clears nothing")
+
+
+@known_issue("read-only-bind-mount-clears-a-loss")
+def test_a_sync_through_a_read_only_bind_mount_clears_no_loss(lab: Lab) -> None:
+    lab.up()
+    crashed_mount(lab, [lab.path(0, "draft")])
+    (view := lab.scratch / "view").mkdir()
+    lab.run("mount", "--bind", "-o", "ro", lab.path(1), view)
+    lab.run("sync", view / "draft", check=False)
+    expect(is_eio(attempt(os.rename, lab.path(1, "draft"), lab.path(1, "final"))), "the file is published")
