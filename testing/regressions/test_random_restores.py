@@ -144,6 +144,10 @@ class History:
         records = {log[start : start + RECORD] for start in range(0, len(log), RECORD)}
         is_whole = len(log) >= self.log_sizes[number] and records <= {fill(1, RECORD), fill(2, RECORD)}
         expect(is_whole, "the log has lost or torn records")
+        # An append that the backup caught before its sync counts as dropped, which one sync reports.
+        syncs = [attempt(write_file, self.lab.path(1, "log"), b"", 0) for _ in range(2)]
+        errors = [getattr(outcome, "errno", outcome) for outcome in syncs]
+        expect(errors in ([None, None], [errno.EIO, None]), f"two syncs of the log give {syncs}")
         for name in [name for name in NAMES if None in self.files.get(name, [])]:
             length = self.files[name].index(None)
             os.truncate(self.path(name), length * CELL)

@@ -1,7 +1,7 @@
 """System calls that Python lacks, or makes while holding the lock that its other threads need."""
 
-import contextlib
 import ctypes
+import errno
 import mmap
 import os
 import struct
@@ -79,8 +79,8 @@ class Mapping:
         instruction, the mount drops it already then, and `store` would rightly get SIGBUS."""
         with tempfile.TemporaryFile(buffering=0) as copy:
             copy.write(data)
-            with contextlib.suppress(OSError):
-                checked(libc.pread(copy.fileno(), self.address + offset, len(data), 0))
+            count = libc.pread(copy.fileno(), self.address + offset, len(data), 0)
+            assert count >= 0 or ctypes.get_errno() == errno.EFAULT
 
     def advise(self, advice):
         checked(libc.madvise(self.address, self.length, advice))

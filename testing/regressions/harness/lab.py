@@ -252,11 +252,15 @@ class Lab:
         return file.read_bytes().find(data) if file.exists() else -1
 
     def flip_bit(self, server, data):
-        """Corrupts the first of these bytes on the server's first drive."""
+        """Corrupts the first of these bytes in every copy on the server's first drive. A write that stalls is
+        repeated on other chains, and the copy that is in use can be any of them."""
         offset = self.find_on_drive(server, data)
         assert offset >= 0, f"{server} does not hold the bytes"
         with open(self.drive(server) / "data-0", "r+b", buffering=0) as file:
-            os.pwrite(file.fileno(), bytes([data[0] ^ 1]), offset)
+            contents = file.read()
+            while offset >= 0:
+                os.pwrite(file.fileno(), bytes([data[0] ^ 1]), offset)
+                offset = contents.find(data, offset + len(data))
             os.fsync(file.fileno())
 
 
