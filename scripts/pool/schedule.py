@@ -8,9 +8,12 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from .costs import Costs
 from .jobs import Job, Result, run
 
+LONG_SECONDS = 60
+
 
 class Pool:
-    """Starts builds first, in the order given, and then the longest test. No job is run twice."""
+    """Starts builds first, in the order given, and then the long tests. The short and the new ones follow, so
+    that most failures show early, and then the rest, longest first. No job is run twice."""
 
     def __init__(self, costs: Costs) -> None:
         self.costs = costs
@@ -22,7 +25,10 @@ class Pool:
 
     def rank(self, job: Job) -> tuple[int, ...]:
         cost = self.costs.of(job)
-        return (0,) if job.suite == "build" else (1, -cost.seconds, -cost.cores)
+        if job.suite == "build":
+            return (0,)
+        turn = 1 if cost.seconds >= LONG_SECONDS else 3 if cost.seconds else 2
+        return (turn, -cost.seconds, -cost.cores)
 
     def results(self) -> Iterator[Result]:
         free = sorted(os.sched_getaffinity(0))
