@@ -31,7 +31,7 @@ class Costs:
         return Cost(recorded.seconds, job.cores or recorded.cores)
 
     def lacks(self, result: Result) -> bool:
-        """Whether the job is so long that it should have a row. Without one it starts among the short ones."""
+        """Whether the job is so long that it should have a row. Without one it counts as short."""
         is_test = result.job.suite != "build"
         return is_test and result.seconds >= 4 * MIN_RECORDED_SECONDS and str(result.job) not in self.by_job
 
