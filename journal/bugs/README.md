@@ -11,6 +11,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
+| [Some of meta's work still grows with the number of waiting calls](meta-retries-some-waiting-calls-at-every-tick.md) | hang |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [`syncfs` stopped succeeding after a crash, on an emulated Linux 6.1](syncfs-stalled-on-an-emulated-kernel.md) | hang |
@@ -36,10 +37,15 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
+| [Python: `flush` and `close` succeeded without text that `write` had accepted](flush-succeeded-without-refused-text.md) | lost data |
+| [A full layout dropped writes that had returned](full-layout-dropped-accepted-writes.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
+| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
+| [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
 | [A sync in a read-only container clears another user's record of lost writes](read-only-bind-mount-clears-a-loss.md) | wrong answer |
+| [A read that was slow to submit tore a chunk, or ended where the file never did](slow-submission-was-taken-for-finished.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
 | [A dead writer's synced file is unreadable while any of its chains has one copy](dead-writers-file-waits-for-every-chain.md) | hang or crash |
@@ -82,7 +88,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [`msync` through a read-only descriptor does not save other hosts' writes](msync-of-a-read-only-descriptor-saves-nothing.md) | lost data |
 | [A `read` into a shared mapping can lose the bytes](read-into-a-mapping-loses-the-bytes.md) | lost data |
-| [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [`syncfs` succeeded and saved nothing](syncfs-saves-nothing.md) | lost data |
 | [An append on a cut-off host took the inflated size for its position](append-took-the-inflated-size.md) | wrong answer |
 | [`copy_file_range` gives a short count although the source goes on](copy-is-short-beside-growth.md) | wrong answer |
@@ -145,7 +150,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a fence on a lone member, two drives could outvote the third](fence-let-two-drives-outvote-the-third.md) | lost data |
 | [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
 | [A file's contents were taken for a log batch](file-contents-taken-for-a-log-batch.md) | lost data |
-| [Python: `flush` and `close` succeeded without text that `write` had accepted](flush-succeeded-without-refused-text.md) | lost data |
 | [With pages of 64 KiB, freeing a buffer zeroed the next one](freeing-a-buffer-zeroed-its-neighbour.md) | lost data |
 | [A host that had been frozen redid a shared write over another host's synced bytes](frozen-host-redid-a-shared-write.md) | lost data |
 | [Python: a transaction committed an open text file as empty](fsspec-commit-emptied-an-open-text-file.md) | lost data |
@@ -159,7 +163,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a second start or a forked child dropped a transaction's files](fsspec-transaction-lost-drafts-and-modes.md) | lost data |
 | [Python: `put_file(mode="create")` could overwrite a file](fsspec-upload-overwrote-despite-create.md) | lost data |
 | [A full cluster drops writes that it has accepted](full-cluster-drops-accepted-writes.md) | lost data |
-| [A full layout dropped writes that had returned](full-layout-dropped-accepted-writes.md) | lost data |
 | [fsspec's `get` and `put` emptied a file whose local path was the file itself](get-or-put-onto-itself-empties-the-file.md) | lost data |
 | [A host's own growth of a file did not reach the file's aliases](growth-missed-the-aliases.md) | lost data |
 | [A signal handler's exception swallowed the report of lost writes](handler-swallowed-the-report-of-a-loss.md) | lost data |
@@ -370,7 +373,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A mapping stays stale on a cut-off host whose mount can start no thread](mapping-stays-stale-without-threads.md) | wrong answer |
-| [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
 | [After a crash or an upgrade, the mount can write to a reader's memory outside its buffers](mount-writes-to-a-readers-memory.md) | wrong answer |
 | [A move between volumes can drop a change of owner or of extended attributes](move-between-volumes-drops-a-change-of-owner.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |
@@ -427,7 +429,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
 | [An append that outlasted its lease was not announced to a new follower](slow-append-was-not-announced.md) | wrong answer |
 | [A slow raise of the remembered size could hide a smaller size that the kernel had learned since](slow-raise-hid-a-smaller-size.md) | wrong answer |
-| [A read that was slow to submit tore a chunk, or ended where the file never did](slow-submission-was-taken-for-finished.md) | wrong answer |
 | [`splice` ended early after another host's truncate had returned](splice-ended-early-after-a-truncate.md) | wrong answer |
 | [A read of over 16 MiB that reaches a bad chunk returns a short count](split-read-hides-a-later-error.md) | wrong answer |
 | [A supervisor that was short of cores paused a frozen mount's mappers too late](starved-supervisor-paused-too-late.md) | wrong answer |

@@ -1,6 +1,6 @@
 # Python: `flush` and `close` succeeded without text that `write` had accepted
 
-**Status:** fixed. **Kind:** lost data. **Area:** the Python package.
+**Status:** partly fixed. **Kind:** lost data. **Area:** the Python package.
 
 **How it showed.** A text file's `flush` gave `EDQUOT`. The job made room, repeated the `flush` and closed. Both succeeded, and 50 lines were missing. With gzip the whole file was unreadable.
 After `gc.freeze`, Ctrl-C in a `flush` dropped lines in the same silence.
@@ -20,4 +20,4 @@ Keeping a codec's bytes is unsafe: gzip skips its checksum for a write that rais
 
 **Left.** A codec that the program itself puts around the file, and that is no `io.IOBase`, is not found. The program gets that write's error, and no later one.
 
-**Test.** `testing/regressions/test_refused_text.py`.
+**Test.** None for what remains, which needs a third party's codec that the tests do not install. For the fix: `testing/regressions/test_refused_text.py`.

@@ -1,6 +1,6 @@
 # A full layout dropped writes that had returned
 
-**Status:** fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
+**Status:** partly fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** With no fault. One writer put a byte in every other chunk. It got `EFBIG` after about 540,000 writes, and 20,000 to 58,000 of those that had returned were gone.
 
@@ -12,4 +12,4 @@
 
 **Left.** Meta alone checks that a layout fits in 24 MiB. A file reaches that first only if its runs have many different stripes, and its last commit is then still refused, with an error.
 
-**Test.** `test_a_full_layout_refuses_a_write_and_drops_none`, in `testing/regressions/test_room_in_blocks.py`.
+**Test.** None for what remains, which needs hundreds of thousands of runs with stripes of their own. For the fix: `test_a_full_layout_refuses_a_write_and_drops_none`, in `testing/regressions/test_room_in_blocks.py`.

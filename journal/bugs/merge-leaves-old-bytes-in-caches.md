@@ -1,6 +1,6 @@
 # After a merge, a host went on reading the old bytes
 
-**Status:** fixed. **Kind:** wrong answer. **Area:** drives and chains.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** drives and chains.
 
 **How it showed.** A chain resumed from an older copy, the operator accepted a file, and a host read it. The newer drives returned. Other hosts read the recovered bytes, but that host kept the old ones, in the file and in its snapshot.
 
@@ -14,4 +14,4 @@ The leap of a rollback was not used, because a chain table that is restored from
 **Cost.** The merge does not wait for the hosts. Each acts when it next fetches the chain table, which it does every second, so it can give the accepted bytes for that long, or until it reaches a manager again.
 In a cluster that has had a rollback, opening a snapshot's file drops its pages unless the mount still has a record of the file.
 
-**Test.** `test_a_merge_drops_the_old_bytes_that_a_host_has_cached` in `testing/regressions/test_merged_copies.py`.
+**Test.** None for what remains, which lasts about a second unless the host is also kept from every manager, and has not been forced. For the fix: `test_a_merge_drops_the_old_bytes_that_a_host_has_cached` in `testing/regressions/test_merged_copies.py`.

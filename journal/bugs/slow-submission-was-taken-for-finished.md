@@ -1,6 +1,6 @@
 # A read that was slow to submit tore a chunk, or ended where the file never did
 
-**Status:** fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** With no fault. `io_submit` read 256 MiB into untouched memory while another host rewrote whole chunks, and about a quarter of the reads had a chunk of two writes.
 So did a read beside a sibling's `mprotect`. Beside an append, a read ended at a multiple of 16 MiB that had never been the file's size.
@@ -20,4 +20,4 @@ For a long read the verdict is no longer trusted at all: unless the thread is se
 **What is still a guess.** A survey and a split write rely on the better verdict, which a hypervisor could defeat by stalling one fault for 20 ms.
 A write cannot leave a seam: its answered bytes are visible. Holding its last chunk until the thread sleeps would hang a program that polls for the completion.
 
-**Test.** `test_a_read_that_is_slow_to_submit_gets_whole_chunks` and `test_a_read_that_is_slow_to_submit_ends_where_the_file_did`, in `testing/regressions/test_slow_submissions.py`.
+**Test.** None for what remains, since no test can make a hypervisor stall one page fault. For the fix: `test_a_read_that_is_slow_to_submit_gets_whole_chunks` and `test_a_read_that_is_slow_to_submit_ends_where_the_file_did`, in `testing/regressions/test_slow_submissions.py`.

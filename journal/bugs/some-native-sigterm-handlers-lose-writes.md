@@ -1,6 +1,6 @@
 # Python: some native handlers of SIGTERM run before the writes are saved
 
-**Status:** kernel limit. **Kind:** lost data. **Area:** other.
+**Status:** partly fixed. **Kind:** lost data. **Area:** other.
 
 **How it showed.** A job called `faulthandler.register(signal.SIGTERM, chain=True)`, wrote a file and got SIGTERM. The file was empty, and the package printed no warning. The same happened when a native handler that calls `_exit` had replaced an earlier native handler. Release 0.2.0 has the same fault.
 
@@ -10,7 +10,7 @@
 
 **Fix.** A handler of the interpreter is left alone only if the program has installed one in Python, or if it can only pass the signal on to the package's own. Each native handler gets a stand-in of its own, which passes the signal straight on when a later handler calls it, so chained handlers make no loop.
 
-**The limit.** `do_sigaction` (`kernel/signal.c`) replaces an action and tells nobody, so the package does not notice an action that native code sets after the last write, or a ninth native handler. And the program's other calls go on while the writes are saved for a native handler.
+**What is open.** It is no limit of the kernel, since a local file keeps the bytes that were flushed. But `do_sigaction` (`kernel/signal.c`) replaces an action and tells nobody, so the package does not notice an action that native code sets after the last write, or a ninth native handler. And the program's other calls go on while the writes are saved for a native handler.
 
 **What failed.** Linux does not tell a process when a signal's action changes, so we made the package's thread look every 20 ms. With the default restored after a write, it saved the write in 20 of 20 runs if SIGTERM came 100 ms later, and in none of 20 if it came at once.
 It also overwrote the program's own choice, because `sigaction` cannot compare and swap. A loop that switched between the default and `SIG_IGN` found `SIG_IGN` replaced 305 times in 19 million, although the package put back any action that it had displaced by mistake. An ignored SIGTERM would then be fatal, so we undid the change.
@@ -21,4 +21,4 @@ Deleting the handler, and making `flush` durable, would make the package behave 
 **Cost.** None.
 
 **Test.** `test_writes_are_saved_before_any_native_handler_of_sigterm` in `testing/regressions/test_python_environments.py`.
-`test_only_durable_writes_survive_once_native_code_has_restored_the_default`, there too, pins the limit. It also shows that `sync=True` avoids the loss, and that Python's own buffer for a local file is lost in the same way.
+`test_a_flushed_write_survives_once_native_code_has_restored_the_default`, there too, is expected to fail without `sync=True`.

@@ -1,4 +1,4 @@
-"""The expected failures, the open bugs in journal/bugs and docs/known-issues.md must match."""
+"""The expected failures, the open bugs in journal/bugs and the README's known issues must match."""
 
 import os
 import re
@@ -71,7 +71,7 @@ def test_every_test_that_an_entry_names_exists() -> None:
 
 
 def test_the_known_issues_are_exactly_the_open_bugs():
-    issues = (REPOSITORY / "docs/known-issues.md").read_text()
+    issues = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2]
     assert set(re.findall(r"journal/bugs/([\w-]+)\.md", issues)) == open_entries().keys()
 
 

@@ -238,19 +238,22 @@ def test_no_thread_of_the_package_takes_sigterm(lab: Lab) -> None:
     expect((output := output_of(lab, program)) == "checked", f"these threads take it: {output}")
 
 
-@pytest.mark.parametrize("sync", [False, True])
-def test_only_durable_writes_survive_once_native_code_has_restored_the_default(lab: Lab, sync: bool) -> None:
-    """Pins a limit: Linux tells no library that a signal's action has changed."""
+@pytest.mark.parametrize(
+    "sync", [True, pytest.param(False, marks=known_issue("some-native-sigterm-handlers-lose-writes"))]
+)
+def test_a_flushed_write_survives_once_native_code_has_restored_the_default(lab: Lab, sync: bool) -> None:
     program = f"""
         import catena, faulthandler, signal
         faulthandler.register(signal.SIGTERM)
         log, local = catena.Client().open("/log", "wb", sync={sync}), open("{lab.scratch}/local", "wb")
-        log.write(b"line"), local.write(b"line")
+        for file in log, local:
+            file.write(b"line")
+            file.flush()
         faulthandler.unregister(signal.SIGTERM)
         signal.raise_signal(signal.SIGTERM)
     """
     lab.up()
     assert output_of(lab, program) == ""
-    assert (lab.scratch / "local").read_bytes() == b""
+    assert (lab.scratch / "local").read_bytes() == b"line"
     found = attempt(lab.path(0, "log").read_bytes)
-    expect(found == b"line" * sync, f"the log has {found}")
+    expect(found == b"line", f"the log has {found}")
