@@ -219,6 +219,7 @@ impl Peer {
         let [names, locked, is_appender, follows] = [false; 4];
         let (may_have_stores, executes) = (true, inode.0.is_multiple_of(4));
         Claim {
+            has_dropped_stores: false,
             inode,
             serial,
             names,
