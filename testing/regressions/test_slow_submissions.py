@@ -6,9 +6,10 @@ import itertools
 import mmap
 import os
 import threading
+import time
 
 import pytest
-from harness import CHUNK, MIB, PAGE, AsyncIo, Lab, attempt, expect, in_thread, libc
+from harness import CHUNK, MIB, PAGE, AsyncIo, Lab, attempt, expect, in_thread, libc, write_file
 from test_split_calls import address_of
 
 LONGEST_REQUEST = 16 * MIB
@@ -79,3 +80,21 @@ def test_a_read_that_is_slow_to_submit_ends_where_the_file_did(lab: Lab) -> None
         count = read_unless_refused(reader, small_pages(before + 4 * LONGEST_REQUEST), 0)
         appending.join()
         expect(count in (None, before, before + len(record)), f"the file never had {count} bytes")
+
+
+def test_a_read_completes_while_its_thread_keeps_taking_page_faults(lab: Lab) -> None:
+    def has_arrived() -> bool:
+        return buffer[-1] == 1
+
+    lab.up()
+    write_file(lab.path(1, "file"), b"\1" * (CHUNK // 2 + LONGEST_REQUEST))
+    reader = os.open(lab.path(0, "file"), os.O_RDONLY | os.O_DIRECT)
+    buffer, scratch = small_pages(LONGEST_REQUEST), mmap.mmap(-1, 64 * MIB, mmap.MAP_PRIVATE)
+    scratch.madvise(mmap.MADV_HUGEPAGE)
+    reading, began = AsyncIo(AsyncIo.READ, reader, buffer, CHUNK // 2), time.thread_time()
+    while not has_arrived() and time.thread_time() - began < 20:
+        scratch.madvise(mmap.MADV_DONTNEED)
+        for offset in range(0, len(scratch), 2 * MIB):
+            scratch[offset] = 1
+    expect(has_arrived(), "the read waits for its thread to sleep")
+    assert reading.wait() == LONGEST_REQUEST

@@ -314,7 +314,7 @@ fn poll_system_call(
         }
         let is_computing = match &mut computation {
             None => Computation::of(thread).map(|first| computation = Some(first)).map(|()| false),
-            Some(watched) => watched.is_seen().inspect(|&is_seen| {
+            Some(watched) => watched.is_seen_or_overdue().inspect(|&is_seen| {
                 if !is_seen {
                     std::thread::sleep(pause);
                 }

@@ -18,6 +18,9 @@ const MAX_PAGES_OF_A_CALL: u64 = (2 << 30) / 4096;
 /// taken to be on the wrong side.
 const SAMPLING_ERROR: u32 = 8;
 
+/// A request does not wait for longer than this much of its thread's run time. A thread that allocates memory can fault for ever.
+const MAX_RUN_TIME_FOR_A_REQUEST: Duration = Duration::from_millis(100);
+
 /// What one thread has done since it started.
 #[derive(Clone, Copy, Default)]
 struct Usage {
@@ -50,6 +53,15 @@ impl Computation {
     /// Whether the thread has left the submission that it may have been in at the first look.
     pub fn is_seen(&mut self) -> Option<bool> {
         Usage::of(self.thread).map(|now| self.is_shown_by(now))
+    }
+
+    /// As [`Self::is_seen`], for a look that holds up a request. Its caller must be safe with a thread that is still submitting.
+    pub fn is_seen_or_overdue(&mut self) -> Option<bool> {
+        Usage::of(self.thread).map(|now| self.is_shown_by(now) || self.is_overdue(now))
+    }
+
+    fn is_overdue(&self, now: Usage) -> bool {
+        now.run_time.saturating_sub(self.first.run_time) > MAX_RUN_TIME_FOR_A_REQUEST
     }
 
     fn is_shown_by(&mut self, now: Usage) -> bool {
