@@ -19,5 +19,6 @@ The first fix kept all that any text file passed on. An outside test then repeat
 Keeping a codec's bytes is unsafe: gzip skips its checksum for a write that raises.
 
 **Left.** A codec that the program itself puts around the file, and that is no `io.IOBase`, is not found. The program gets that write's error, and no later one.
+By reading, a signal handler that raises just as `close` enters the text file's `flush` drops the pending text, and a second `close` of the file under it succeeds. A refused first `write` also takes a byte order mark with it.
 
 **Test.** None for what remains, which needs a third party's codec that the tests do not install. For the fix: `testing/regressions/test_refused_text.py`.

@@ -375,7 +375,7 @@ class File(io.BufferedIOBase):
         """
         refusal = error.errno if isinstance(error, OSError) and error.filename == self.name else None
         is_harmless = is_misuse(self, error, data)
-        if not is_harmless and (wrappers := wrappers_of(self, through_buffers=refusal is None)):
+        if not is_harmless and (wrappers := wrappers_of(self)):
             if refusal is None or refusal not in _NO_ROOM:
                 return
             passes = wrappers[0].passes if type(wrappers[0]) is Text and len(wrappers) == 1 else UNKNOWN

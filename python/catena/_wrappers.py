@@ -46,8 +46,8 @@ class Text(TextIOWrapper):
         self._passes_next = OFFERED
 
 
-def wrappers_of(stream: object, *, through_buffers: bool) -> list[object]:
-    """The text files and codecs that write to the stream. A buffer keeps what it could not pass on."""
+def wrappers_of(stream: object) -> list[object]:
+    """The text files and codecs that write to the stream. A buffer forgets nothing, but they may be above one."""
     # The collector hides what `gc.freeze` has set aside. A stream's wrappers are younger than it is.
     is_frozen = gc.get_freeze_count() > 0 and not any(each is stream for each in gc.get_objects())
     try:
@@ -61,6 +61,6 @@ def wrappers_of(stream: object, *, through_buffers: bool) -> list[object]:
     # `isinstance` would ask each object for its class, which can run any code.
     streams = [each for each in holders if issubclass(type(each), io.IOBase) and each is not stream]
     found: list[object] = [each for each in streams if not issubclass(type(each), BUFFERS)]
-    for buffer in [each for each in streams if through_buffers and issubclass(type(each), BUFFERS)]:
-        found += wrappers_of(buffer, through_buffers=True)
+    for buffer in [each for each in streams if issubclass(type(each), BUFFERS)]:
+        found += wrappers_of(buffer)
     return found
