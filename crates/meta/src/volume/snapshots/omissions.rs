@@ -103,11 +103,10 @@ impl Volume {
     pub(super) fn expired_snapshots(&self, ids: &[u64], keep: usize) -> Vec<u64> {
         let is_restoring = self.tree.spared_below > 0;
         let end = if is_restoring { 0 } else { ids.len().saturating_sub(keep) };
-        let start = if self.tree.doubts.count() > 0 || self.has_lost_files() { keep.min(end) } else { 0 };
         // Those that are left out are named first.
         let has_unnamed =
             |it: &Omissions| it.count > MAX_OMISSIONS as u64 && it.files.iter().all(|it| it.is_left_out);
-        if start == end || ids[end..].iter().any(|&id| self.omissions_of(id).is_some_and(has_unnamed)) {
+        if end == 0 || ids[end..].iter().any(|&id| self.omissions_of(id).is_some_and(has_unnamed)) {
             return Vec::new();
         }
         let lacked_by = |id| {
@@ -119,11 +118,11 @@ impl Volume {
             sought.retain(|&file| lacked.contains(&file) || self.tree.snapshots.view_of(id, file).is_none());
             if position >= end {
                 sought.extend(lacked);
-            } else if position >= start && sought.len() == count {
+            } else if sought.len() == count {
                 expired.push(id);
             }
         }
-        expired.reverse();
-        expired
+        let has_damage = self.tree.doubts.count() > 0 || self.may_have_lost_files();
+        expired.into_iter().rev().skip(if has_damage { keep } else { 0 }).collect()
     }
 }

@@ -148,6 +148,22 @@ fn a_files_last_snapshot_stays_while_any_kept_one_has_left_it_out() {
 }
 
 #[test]
+fn a_schedule_keeps_its_oldest_snapshots_until_an_abandoned_chains_files_are_known() {
+    let mut rig = Rig::with_snapshots();
+    let owned = rig.make_owned(B, "file");
+    rig.call(B, commit(&owned, 10, AfterCommit::Keep)).unwrap();
+    let tree = rig.make(ROOT, "tree", Kind::Directory);
+    rig.call(A, schedule(tree, 1, Requester::ROOT)).unwrap();
+    rig.pass(INTERVAL / 4);
+    let oldest = rig.snapshot_names(tree).remove(0);
+    // The owner may have chunks there that it has yet to publish.
+    rig.volume.learn_abandoned_chains(vec![catena_types::ChainId(999)]);
+    rig.pass(INTERVAL * 3);
+    let names = rig.snapshot_names(tree);
+    assert_eq!((&names[0], names.len()), (&oldest, 2));
+}
+
+#[test]
 fn a_schedule_deletes_nothing_during_a_restore() {
     let mut rig = Rig::with_snapshots();
     rig.call(A, schedule(ROOT, 1, Requester::ROOT)).unwrap();
