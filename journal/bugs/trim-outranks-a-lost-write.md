@@ -17,4 +17,7 @@ The file keeps its dirty tail meanwhile, and an owner asks for the trim with `Op
 **Cost.** Each trim or copy takes one more round trip, and a needless trim saves a write. While such a drive is away, each write lease on a file with a deferred trim fences the file's chains, and its writers take turns as owners until one grows it.
 A file whose last chunk lacks bytes cannot grow until it is truncated to its intact part.
 
+**Two slips in the first fix,** both found by reading it. It skipped a sparse file's trim, which alone records a cut for a restore (`test_a_restore_serves_no_later_append_inside_a_sparse_files_zeros`).
+And a write took a second dirty tail for damage, although a truncate or a snapshot can leave one. No test forces that order.
+
 **Test.** `test_a_read_after_a_power_cut_does_not_make_the_merge_keep_old_bytes` and `test_accepted_files_get_their_bytes_back_unless_their_last_chunks_are_written` in `testing/regressions/test_deferred_trims.py`.

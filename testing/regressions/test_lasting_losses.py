@@ -134,3 +134,16 @@ def test_a_damaged_file_neither_stops_a_snapshots_restore_nor_replaces_a_good_on
         expect(sorted(os.listdir(destination)) == names, f"it leaves {os.listdir(destination)}")
         expect_contents(destination / "intact", OLD)
     expect_contents(step / "damaged", NEW)
+
+
+def test_a_restore_serves_no_later_append_inside_a_sparse_files_zeros(lab: Lab) -> None:
+    lab.up()
+    path, data = lab.path(0, "sized"), b"d" * 100_000
+    write_file(path, data)
+    os.truncate(path, MIB)
+    back_up(lab)
+    os.truncate(path, len(data))
+    write_file(path, b"later" * 10_000, len(data))
+    restore(lab)
+    found = attempt(read_file, lab.path(1, "sized"), seconds=60)
+    expect(is_io_error(found) or found == data.ljust(MIB, b"\0"), f"the file has {summary(found)}")

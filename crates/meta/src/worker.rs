@@ -204,7 +204,8 @@ impl Worker<'_> {
             (true, Purpose::Upkeep) => Tail::MustStay,
             // The other copy may be longer, and a merge would bring its end into the gap.
             (true, Purpose::Growth) => Tail::Dirty,
-            (false, _) if chunk_length > length => Tail::Dirty,
+            // A sparse file can be cut in the zeros past its chunk's end. Only a trim records that for a restore.
+            (false, _) if chunk_length > length || self.job.dense_size == 0 => Tail::Dirty,
             (false, _) => Tail::Trimmed,
         })
     }

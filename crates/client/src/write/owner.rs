@@ -345,21 +345,25 @@ impl Core {
         .map(drop)
     }
 
-    /// Gives up an ownership with a dirty tail, and has meta trim it. Fails if the call `has_asked` already.
+    /// Gives up an ownership with a dirty tail, and has meta trim it. Fails if the call `has_asked` the previous release already.
     pub(super) fn ask_for_trim(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         has_asked: &mut bool,
     ) -> Result<()> {
-        if std::mem::replace(has_asked, true) {
+        if *has_asked {
             return Err(Error::io("the file cannot grow, because its last chunk has lost bytes"));
         }
         self.step_down(inode, state)?;
         match Guard::unlocked(state, || inode.session.call(meta::Operation::TrimTail { inode: inode.id })) {
             // The previous release trims before it grants the next lease.
-            Err(error) if !error.is_unsupported() => Err(error),
-            _ => Ok(()),
+            Err(error) if error.is_unsupported() => {
+                *has_asked = true;
+                Ok(())
+            }
+            // A truncate or a snapshot can leave another dirty tail before the next lease, which is no sign of damage.
+            outcome => outcome.map(drop),
         }
     }
 
