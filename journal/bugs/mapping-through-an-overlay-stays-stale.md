@@ -15,4 +15,7 @@
 **Still open.** The kernel shows a layer's path as it was given, and resolving it could wait for the very mount that has failed. So an overlay is missed if that path was relative, led through a symbolic link, or was in a third namespace.
 Nor is a process found that has the file open through an overlay for `sendfile`, and maps nothing of it.
 
+**Two slips in the first fix,** both found by reading it. A container's root counted as such an overlay if its layers' path on the host began like the mount's path inside (`a_containers_root_is_judged_by_the_hosts_paths`).
+And one process's list of mounts stood for its whole namespace, although a chrooted one sees only a part. No test has a chrooted process.
+
 **Test.** `test_a_mapping_through_an_overlay_gives_no_old_bytes` in `testing/regressions/test_paused_mappers.py`. `test_a_mapping_through_an_overlay_on_a_symbolic_link_gives_no_old_bytes` is expected to fail.

@@ -17,10 +17,14 @@ pub fn mount_points(mounts: &str, device: DeviceNumber) -> Vec<String> {
     ours.filter_map(|line| line.split(' ').nth(4)).map(String::from).collect()
 }
 
-/// The devices of the overlays in a `mountinfo` that have a layer in one of these directories.
-pub fn above(mounts: &str, directories: &[String]) -> Vec<DeviceNumber> {
-    let is_ours = |layer: &str| directories.iter().any(|directory| Path::new(layer).starts_with(directory));
+/// The devices of the overlays in a `mountinfo` that have a layer on the mount, which is at `its_points` in that namespace, and at
+/// `own_points` in this process's.
+pub fn above(mounts: &str, its_points: &[String], own_points: &[String]) -> Vec<DeviceNumber> {
     let has_our_layer = |line: &&str| {
+        // A container's root is put together outside it, where its own paths mean something else.
+        let inside = if line.split(' ').nth(4) == Some("/") { &[] } else { its_points };
+        let is_ours =
+            |layer: &str| inside.iter().chain(own_points).any(|point| Path::new(layer).starts_with(point));
         let options = line.split_once(" - overlay ").and_then(|(_, rest)| rest.rsplit(' ').next());
         let mut options = options.unwrap_or_default().split(',').filter_map(|it| it.split_once('='));
         options.any(|(name, layers)| LAYER_OPTIONS.contains(&name) && layers.split(':').any(is_ours))
@@ -43,7 +47,15 @@ mod tests {
 2 0 0:51 / /a rw shared:1 - overlay none ro,lowerdir=/empty:/mnt/my\040data/set,redirect_dir=on
 3 0 0:52 / /b rw - overlay none rw,lowerdir=/mnt/my\040database,upperdir=/upper,workdir=/work
 4 0 0:53 / /c rw - overlay none ro,lowerdir+=/empty,lowerdir+=/mnt/my\040data";
-        let found = above(mounts, &mount_points(mounts, DeviceNumber(0, 50)));
+        let found = above(mounts, &mount_points(mounts, DeviceNumber(0, 50)), &[]);
         assert_eq!(found, [DeviceNumber(0, 51), DeviceNumber(0, 53)]);
+    }
+
+    #[test]
+    fn a_containers_root_is_judged_by_the_hosts_paths() {
+        let (mounts, data) =
+            ("1 0 0:51 / / rw - overlay overlay rw,lowerdir=/data/docker/layer", ["/data".into()]);
+        assert_eq!(above(mounts, &data, &["/catena".into()]), []);
+        assert_eq!(above(mounts, &[], &data), [DeviceNumber(0, 51)]);
     }
 }

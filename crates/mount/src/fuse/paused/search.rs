@@ -113,7 +113,9 @@ impl Search {
         for &process in &new {
             let namespace = std::fs::metadata(format!("/proc/{process}/ns/mnt")).map(|it| it.ino()).ok();
             let sees_mount = || self.shared.read_mounts_of(process, &own_points);
-            self.listed.insert(process, *namespaces.entry(namespace).or_insert_with(sees_mount));
+            // A process sees only the mounts below its root.
+            let root = std::fs::read_link(format!("/proc/{process}/root")).ok();
+            self.listed.insert(process, *namespaces.entry((namespace, root)).or_insert_with(sees_mount));
         }
         new.sort_by_key(|&process| std::cmp::Reverse((self.listed[&process], process)));
         let state = &mut *self.shared.state.lock();
@@ -180,7 +182,7 @@ impl Shared {
     fn read_mounts_of(&self, process: u32, own_points: &[String]) -> bool {
         let mounts = mounts_of(process);
         let its_points = overlays::mount_points(&mounts, self.device);
-        let found = overlays::above(&mounts, &[&its_points, own_points].concat());
+        let found = overlays::above(&mounts, &its_points, own_points);
         let known = &mut *self.overlays.lock();
         known.retain(|overlay| !found.contains(overlay));
         known.extend(&found);
