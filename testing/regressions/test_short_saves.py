@@ -286,3 +286,27 @@ def test_a_sync_through_a_read_only_bind_mount_clears_no_loss(lab: Lab) -> None:
     lab.run("mount", "--bind", "-o", "ro", lab.path(1), view)
     lab.run("sync", view / "draft", check=False)
     expect(is_eio(attempt(os.rename, lab.path(1, "draft"), lab.path(1, "final"))), "the file is published")
+
+
+def test_a_host_whose_stores_were_refused_reads_another_hosts_new_save(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("array")
+    refused_stores(lab, [here])
+    assert is_eio(attempt(read_file, there, seconds=60))
+    os.unlink(lab.path(0, "filler"))
+    wait_until(lambda: attempt(write_file, there, b"saved again") is None, "the file is saved again", 60)
+    found = attempt(read_file, here)
+    expect(found == b"saved again", f"the first host reads {summary(found)}")
+
+
+def test_a_log_whose_dead_writer_had_copied_it_stays_a_log(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("run/log")
+    here.parent.mkdir()
+    os.write(log := os.open(here, os.O_WRONLY | os.O_CREAT | os.O_APPEND), b"one\n")
+    os.fsync(log)
+    assert os.sendfile(os.pipe()[1], os.open(here, os.O_RDONLY), 0, 4) == 4
+    lab.kill("mount-0")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+    outcomes = [attempt(retry_rename, there.parent), attempt(read_file, beside(there.parent) / "log")]
+    expect(outcomes == [None, b"one\n"], f"a rename and a read give {outcomes}")

@@ -4,7 +4,7 @@
 //! the file is emptied. A file *ends short* if a descriptor is closed just after a refused write. Meta keeps both facts, and refuses
 //! to rename or link such a file.
 //!
-//! A store sends no request. So before a file that is open for writing gets its first page, its host registers as a *mapper*, and meta
+//! A store sends no request. So before a file that is open for reading and writing gets its first page, its host registers as a *mapper*, and meta
 //! takes the death of a mapper for a loss.
 
 use std::sync::Arc;
@@ -51,7 +51,11 @@ impl Client {
 impl Core {
     /// For a file that may be unreadable. The state may have been unlocked.
     pub fn check_readable(&self, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
-        if state.has_refused_stores() || self.acquire(inode, state, Want::Name, None)?.is_unreadable {
+        // Once meta knows of the refusal, another host can end it.
+        let is_untold =
+            |state: &State| state.has_refused_stores() && !(self.stores_flaws() && state.has_told_loss());
+        if is_untold(state) || self.acquire(inode, state, Want::Name, None)?.is_unreadable || is_untold(state)
+        {
             return Err(Error::io("the file has lost writes; 'sync FILE' accepts it as it is"));
         }
         Ok(())
@@ -69,7 +73,7 @@ impl Core {
     /// Call before pages are read. Programs that share memory through a file rebuild it after a host's death.
     pub fn register_mapper(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
         let is_needed = |state: &State| {
-            state.writable_opens > 0 && !state.stores.mapper.is_registered && !state.is_shared_memory()
+            state.mappable_opens > 0 && !state.stores.mapper.is_registered && !state.is_shared_memory()
         };
         while is_needed(state) && self.stores_flaws() {
             self.report_mapper(inode, state, true)?;

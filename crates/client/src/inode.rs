@@ -162,6 +162,8 @@ pub(crate) struct State {
     /// Both include calls to `open` in progress.
     pub opens: u32,
     pub writable_opens: u32,
+    /// Those that may read too, as a writable mapping needs.
+    pub mappable_opens: u32,
     pub appenders: Appenders,
     pub writer_reports: WriterReports,
     pub locks: HeldLocks,
@@ -260,6 +262,7 @@ impl State {
             opening: 0,
             opens: 0,
             writable_opens: 0,
+            mappable_opens: 0,
             appenders: Appenders::default(),
             writer_reports: WriterReports::default(),
             locks: HeldLocks::default(),
