@@ -310,3 +310,27 @@ def test_a_log_whose_dead_writer_had_copied_it_stays_a_log(lab: Lab) -> None:
     wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
     outcomes = [attempt(retry_rename, there.parent), attempt(read_file, beside(there.parent) / "log")]
     expect(outcomes == [None, b"one\n"], f"a rename and a read give {outcomes}")
+
+
+@known_issue("close-reports-a-loss-that-was-rewritten")
+def test_a_close_succeeds_once_a_lost_write_has_been_made_again(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("checkpoint")
+    crashed_mount(lab, [here])
+    assert read_file(there) == b"synced"
+    os.pwrite(file := opened(there), b"all of it, once more", 0)
+    expect((outcome := attempt(os.close, file)) is None, f"the close gives {outcome!r}")
+
+
+@known_issue("dead-reader-of-a-writable-mapping-counts-as-a-loss")
+def test_a_dead_hosts_loads_do_not_make_a_finished_file_unreadable(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("set/shard")
+    there.parent.mkdir()
+    write_file(there, b"samples")
+    assert Mapping(opened(here), 7).load(0, 7) == b"samples"
+    lab.kill("mount-0")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+    is_moved = attempt(os.rename, there.parent, beside(there.parent)) is None
+    found = attempt(read_file, (beside(there.parent) if is_moved else there.parent) / "shard")
+    expect(found == b"samples", f"a read gives {summary(found)}")

@@ -369,8 +369,8 @@ fn a_silent_owner_loses_only_the_file_that_another_host_wanted() {
     unwanted.write(0, b"only stalled");
     let rival = File::open(&other, "wanted");
     rival.write(0, &pattern(3, CHUNK));
-    // Its close saves its own bytes, and reports the silent host's.
-    assert_eq!(errno(other.release(rival.handle)), Some(libc::EIO));
+    // Its close saves its own bytes. It may report the silent host's, although it has written over them.
+    assert!(matches!(errno(other.release(rival.handle)), None | Some(libc::EIO)));
     store(&other, "read", b"new");
     assert_eq!(load(&other, "closed"), b"only proposed");
     let found = crossed.each_ref().map(|(name, _)| String::from_utf8(load(&other, name)).unwrap());
