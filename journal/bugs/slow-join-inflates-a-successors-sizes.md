@@ -11,4 +11,4 @@ Appends wait while a size is inflated. Beyond 1,024 files that are open for writ
 
 **Fix to try.** Until its first join, let a successor's session run out at its predecessor's deadline.
 
-**Test.** None yet. It needs a fault that delays the successor's join, and not its predecessor's handover.
+**Test.** `test_a_successor_that_is_slow_to_join_inflates_no_size` in `testing/regressions/test_many_open_files.py`. It fails in about one run of three beside busy loops.

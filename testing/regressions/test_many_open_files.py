@@ -7,27 +7,46 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import HUNG, Lab, Mapping, expect, in_thread, wait_until, write_file
+from harness import HUNG, Lab, Mapping, expect, in_thread, known_issue, wait_until, write_file
+from harness.reads import remembered_size
 from harness.workers import Worker
 
 # A predecessor's lease, with time for its supervisor to act.
 WATCHED_SECONDS = 12
 
 
-def test_a_successor_that_is_slow_to_visit_its_files_is_not_taken_for_dead(lab: Lab) -> None:
+def upgrade_with_many_open_files(lab: Lab) -> list[int]:
     def open_shards(name: str) -> list[int]:
         (directory := lab.path(0, name)).mkdir()
         return [os.open(directory / str(it), os.O_RDONLY | os.O_CREAT) for it in range(1000)]
 
     lab.up(mounts=1)
-    for opener in [in_thread(open_shards, name) for name in "abcd"]:
-        opener.result(180)
+    shards = [it for opener in [in_thread(open_shards, name) for name in "abcd"] for it in opener.result(180)]
     lab.catena("remount", lab.path(0))
-    lab.path(0, "joined").mkdir()
-    # Each file takes the successor a few calls to meta, so this stands for a host with many more.
+    return shards
+
+
+def throttle_meta(lab: Lab) -> None:
+    """Each file takes a successor a few calls to meta, so this stands for a host with many more."""
     lab.do("cut", "mount-0", "--from", "meta-0", "--mbit", 1)
+
+
+def test_a_successor_that_is_slow_to_visit_its_files_is_not_taken_for_dead(lab: Lab) -> None:
+    upgrade_with_many_open_files(lab)
+    lab.path(0, "joined").mkdir()
+    throttle_meta(lab)
     time.sleep(WATCHED_SECONDS)
     expect("is not running" not in lab.log("mount-0"), "the supervisor takes its serving process for dead")
+
+
+@known_issue("slow-join-inflates-a-successors-sizes", sometimes=True)
+def test_a_successor_that_is_slow_to_join_inflates_no_size(lab: Lab) -> None:
+    shards = upgrade_with_many_open_files(lab)
+    throttle_meta(lab)
+    end = time.monotonic() + WATCHED_SECONDS
+    while time.monotonic() < end:
+        expect(not any(map(remembered_size, shards[::100])), "the sizes of a healthy host are inflated")
+        time.sleep(0.05)
 
 
 def sleeps_of_drops(lab: Lab) -> dict[str, int]:
