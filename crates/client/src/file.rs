@@ -287,13 +287,13 @@ impl State {
     pub fn record_opened(&mut self, options: OpenOptions) {
         self.opens += 1;
         self.writable_opens += u32::from(options.write);
-        self.mappable_opens += u32::from(options.write && options.read);
+        self.mappable_opens += u32::from(options.write && !options.write_only);
     }
 
     fn record_closed(&mut self, options: OpenOptions) {
         self.opens -= 1;
         self.writable_opens -= u32::from(options.write);
-        self.mappable_opens -= u32::from(options.write && options.read);
+        self.mappable_opens -= u32::from(options.write && !options.write_only);
         if self.writable_opens == 0 {
             self.streams = Default::default();
             self.stores.is_mapped = false;

@@ -222,14 +222,7 @@ impl Rig<'_> {
     ) -> Result<()> {
         let in_file = |number: u64| {
             let creator = Creator { uid: 0, gid: 0, permissions: 0o644 };
-            let options = OpenOptions {
-                write: true,
-                truncate: false,
-                exclusive: false,
-                sync: false,
-                append: false,
-                request: None,
-            };
+            let options = OpenOptions { write: true, ..OpenOptions::default() };
             let (_, handle) = client.create(ROOT, number.to_string().as_bytes(), creator, options)?;
             work(handle)?;
             client.flush(handle, 0)?;

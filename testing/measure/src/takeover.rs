@@ -15,8 +15,15 @@ use catena_wire::Role;
 const BLOCK_BYTES: usize = 4 << 20;
 const SERVERS: u16 = 3;
 const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: 0o644 };
-const WRITE: OpenOptions =
-    OpenOptions { write: true, truncate: false, exclusive: false, sync: false, append: false, request: None };
+const WRITE: OpenOptions = OpenOptions {
+    write: true,
+    write_only: false,
+    truncate: false,
+    exclusive: false,
+    sync: false,
+    append: false,
+    request: None,
+};
 const WARM_UP: Duration = Duration::from_millis(500);
 const OPENS: u32 = 500_000;
 

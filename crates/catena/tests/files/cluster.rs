@@ -12,8 +12,15 @@ use catena_wire::Role;
 pub const MIB: usize = 1 << 20;
 pub const CHUNK: usize = catena_types::CHUNK_BYTES as usize;
 pub const CREATOR: Creator = Creator { uid: 0, gid: 0, permissions: 0o644 };
-pub const WRITE: OpenOptions =
-    OpenOptions { write: true, truncate: false, exclusive: false, sync: false, append: false, request: None };
+pub const WRITE: OpenOptions = OpenOptions {
+    write: true,
+    write_only: false,
+    truncate: false,
+    exclusive: false,
+    sync: false,
+    append: false,
+    request: None,
+};
 pub const SKIP_SILENT_WITNESSES: &str = "meta=--unsafe-skip-silent-witnesses";
 
 pub struct Cluster(pub ScratchLab);

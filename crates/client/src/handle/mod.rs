@@ -27,6 +27,8 @@ pub struct Handle(pub u64);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OpenOptions {
     pub write: bool,
+    /// Nothing can be mapped through the descriptor. A successor is not told, and assumes that something can.
+    pub write_only: bool,
     pub truncate: bool,
     /// For [`Client::create`](crate::Client::create): fail if the name exists.
     pub exclusive: bool,
@@ -44,6 +46,7 @@ impl OpenOptions {
         let flags = OFlags::from_bits_retain(flags as u32);
         Self {
             write: flags.intersects(OFlags::WRONLY | OFlags::RDWR),
+            write_only: flags & OFlags::RWMODE == OFlags::WRONLY,
             truncate: flags.contains(OFlags::TRUNC),
             exclusive: flags.contains(OFlags::EXCL),
             sync: flags.intersects(OFlags::SYNC | OFlags::DSYNC),

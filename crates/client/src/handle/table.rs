@@ -280,8 +280,9 @@ impl HandleTable {
         // This comes first, so that no crash leaves a handle without it.
         let save = |request| Saved::insert(&self.recovery, SavedOpen { handle: saved.number, request });
         let request = Mutex::new(options.request.map(save).transpose()?);
-        Ok(self
-            .add(OpenFile { request, ..OpenFile::new(inode, Saved::insert(&self.recovery, saved)?, false) }))
+        let file = OpenFile::new(inode, Saved::insert(&self.recovery, saved)?, false);
+        let options = OpenOptions { write_only: options.write_only, ..file.options };
+        Ok(self.add(OpenFile { request, options, ..file }))
     }
 
     /// Adds the open file that a record describes.

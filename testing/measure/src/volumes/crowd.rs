@@ -17,8 +17,15 @@ use super::{CREATOR, Rig, file_name};
 
 const CLIENTS_IN_A_PROCESS: usize = 250;
 const FILES_FOR_EACH_CLIENT: usize = 8;
-const WRITE: OpenOptions =
-    OpenOptions { write: true, truncate: false, exclusive: true, sync: false, append: false, request: None };
+const WRITE: OpenOptions = OpenOptions {
+    write: true,
+    write_only: false,
+    truncate: false,
+    exclusive: true,
+    sync: false,
+    append: false,
+    request: None,
+};
 /// Longer than a session's lease, so that a client that failed to reclaim would show.
 const AFTER_THE_KILL: Duration = Duration::from_secs(12);
 

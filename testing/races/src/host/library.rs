@@ -58,8 +58,7 @@ impl Directory {
 impl Folder for Directory {
     fn open(&self, name: &str, opening: Opening) -> Result<Box<dyn File>> {
         let Opening { create, exclusive, truncate, sync, read_only } = opening;
-        let options =
-            OpenOptions { write: !read_only, truncate, exclusive, sync, append: false, request: None };
+        let options = OpenOptions { write: !read_only, truncate, exclusive, sync, ..OpenOptions::default() };
         let (inode, handle) = if create {
             let created = self.client.create(self.inode, name.as_bytes(), CREATOR, options);
             created.map(|(attributes, handle)| (attributes.inode, handle)).map_err(errno)?
