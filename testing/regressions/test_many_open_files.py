@@ -64,9 +64,14 @@ def test_drops_that_wait_for_the_cluster_use_no_processor(lab: Lab) -> None:
     """Thousands that polled kept the mount from dropping other pages, and from pausing their users."""
 
     def store() -> Callable[[], None]:
-        for name in modified:
-            Mapping(os.open(lab.path(0, name), os.O_RDWR), 3).store(0, b"x")
-        return lambda: None
+        mappings = [Mapping(os.open(lab.path(0, name), os.O_RDWR), 3) for name in modified]
+
+        def modify() -> None:
+            for mapping in mappings:
+                mapping.store(0, b"x")
+
+        modify()
+        return modify
 
     def load() -> Callable[[], bytes]:
         mapping = Mapping(os.open(lab.path(0, "read"), os.O_RDONLY), 3, writable=False)
@@ -77,15 +82,18 @@ def test_drops_that_wait_for_the_cluster_use_no_processor(lab: Lab) -> None:
     modified = [f"modified-{number}" for number in range(32)]
     for name in [*modified, "read"]:
         write_file(lab.path(0, name), b"old")
-    _storer, reader = Worker(store), Worker(load)
+    storer, reader = Worker(store), Worker(load)
     lab.do("cut", "mount-0")
     # The write-backs then come after the lease has ended, as most do if there are thousands.
     lab.signal(signal.SIGSTOP, "mount-0")
+    # The kernel may have written the first stores back. A store waits for a write-back in progress.
+    storer.ask(seconds=1)
     write_file(lab.path(1, "read"), b"new")
     lab.signal(signal.SIGCONT, "mount-0")
     found = reader.ask(seconds=1)
     expect(found is HUNG, f"after another host's synced write, a load gives {found!r}")
-    wait_until(lambda: len(sleeps_of_drops(lab)) >= len(modified), "every file's drop has begun")
+    # One drop that polls exceeds the limit.
+    wait_until(lambda: sleeps_of_drops(lab), "a drop has begun")
     before = sleeps_of_drops(lab)
     time.sleep(1)
     sleeps = sum(count - before.get(thread, count) for thread, count in sleeps_of_drops(lab).items())
