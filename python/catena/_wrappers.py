@@ -47,7 +47,7 @@ class Text(TextIOWrapper):
 
 
 def wrappers_of(stream: object) -> list[object]:
-    """The text files and codecs that write to the stream. A buffer forgets nothing, but they may be above one."""
+    """The text files and codecs that write to the stream, directly or through buffers."""
     # The collector hides what `gc.freeze` has set aside. A stream's wrappers are younger than it is.
     is_frozen = gc.get_freeze_count() > 0 and not any(each is stream for each in gc.get_objects())
     try:

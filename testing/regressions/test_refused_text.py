@@ -84,7 +84,9 @@ def test_close_reports_text_for_which_there_is_still_no_room(lab: Lab) -> None:
     expect(found == lines[:-50], f"the file has {len(found)} of the {len(lines) - 50} flushed lines")
 
 
-@pytest.mark.parametrize("wrapper", ["the package's codec", "the program's codec", "the program's text file", "text over a buffer"])
+@pytest.mark.parametrize(
+    "wrapper", ["the package's codec", "the program's codec", "the program's text file", "text over a buffer"]
+)
 def test_close_fails_once_another_wrappers_bytes_have_been_refused(lab: Lab, wrapper: str) -> None:
     files = up_with_a_quota(lab)
     if wrapper == "the program's text file":
