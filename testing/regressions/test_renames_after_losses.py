@@ -40,14 +40,16 @@ def test_a_file_on_an_abandoned_chain_is_not_published_silently(lab: Lab) -> Non
     expect(not isinstance(outcome := publish(lab), OSError), f"the rewritten file gives {summary(outcome)}")
 
 
-def test_a_directorys_rename_reports_a_file_on_an_abandoned_chain_once(lab: Lab) -> None:
+def test_a_directorys_rename_fails_while_it_has_a_file_on_an_abandoned_chain(lab: Lab) -> None:
     lab.up(servers=4, cache_mib=0)
     lab.path(0, "draft").mkdir()
     write_file(lab.path(0, "draft/shard"), DATA)
     replace_drives(lab, *lab.members("draft/shard"))
     lab.admin("abandon", "--accept-data-loss")
     outcomes = [attempt(lab.path(1, "draft").rename, lab.path(1, "checkpoint")) for _ in range(2)]
-    expect([is_io_error(it) for it in outcomes] == [True, False], f"a rename and its repeat give {outcomes}")
+    expect(all(map(is_io_error, outcomes)), f"a rename and its repeat give {outcomes}")
+    lab.path(1, "draft/shard").unlink()
+    lab.path(1, "draft").rename(lab.path(1, "checkpoint"))
 
 
 @pytest.mark.parametrize("left", [0, 5], ids=["chunk", "end"])
