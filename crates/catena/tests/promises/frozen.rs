@@ -31,7 +31,8 @@ fn outlasts_its_lease(silence: impl FnOnce(&Lab)) {
         // In place: replacing or truncating the file would give it new chunks, out of the victim's reach.
         let rewriter = create(&rival.join("wanted")).unwrap();
         rewriter.write_all_at(&new, 0).unwrap();
-        close(rewriter).unwrap();
+        // The close saves the rival's bytes, and reports the victim's, as an `fsync` would.
+        assert_fails(close(rewriter), libc::EIO);
         let rewritten = fs::read(observer.join("wanted")).unwrap();
         assert!(rewritten.starts_with(&new));
 
