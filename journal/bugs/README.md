@@ -7,33 +7,63 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [For a second after a writer closes a copy of its descriptor, other hosts' writes are not durable](closed-copy-lets-other-hosts-buffer.md) | lost data |
+| [On a large cluster, the writes of the last 22 s can be lost unnoticed if all their drives forget them](commit-counts-are-saved-late-on-a-large-cluster.md) | lost data |
+| [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
+| [While dead chains await the operator, a schedule deletes the snapshots that could restore their files](schedule-deletes-snapshots-while-chains-are-down.md) | lost data |
 | [On a mount, a snapshot's deletion that has waited through a restore still deletes](snapshots-deletion-is-replayed-after-a-restore.md) | lost data |
+| [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
+| [A killed process's write can land in some of its chunks only](killed-shared-write-skips-a-chunk.md) | wrong answer |
+| [A shared write that gives `ENOSPC` can have stored one of its chunks](refused-shared-write-stores-a-part.md) | wrong answer |
+| [After a restore, a file that was half written at the backup syncs cleanly](restore-vouches-for-a-half-written-file.md) | wrong answer |
+| [A snapshot in which a file gives `EIO` counts as complete](snapshot-of-a-file-in-doubt-counts-as-complete.md) | wrong answer |
+| [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
+| [A crash with thousands of modified mapped files hangs the mount](crash-with-many-modified-files-hangs-the-mount.md) | hang |
 | [Nobody leads if every candidate is 0.6 s from etcd](distant-etcd-leaves-no-leader.md) | hang or crash |
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
 | [Some of meta's work still grows with the number of waiting calls](meta-retries-some-waiting-calls-at-every-tick.md) | hang |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
+| [Once a job has used the package, SIGTERM does not end its wait on a mount](package-keeps-sigterm-from-ending-a-wait.md) | hang |
+| [Renaming a directory of millions of files can stop its volume](rename-of-a-large-directory-stops-its-volume.md) | hang |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [`syncfs` stopped succeeding after a crash, on an emulated Linux 6.1](syncfs-stalled-on-an-emulated-kernel.md) | hang |
-| [An append can give `EINTR` on a host whose mount keeps crashing while it is cut off](append-is-refused-after-crashes-in-a-partition.md) | broken promise |
+| [Thousands of callers keep the mount from its own requests](thousands-of-callers-starve-the-mount.md) | hang |
+| [A write hangs on a host that was cut off while an upgrade was finalised](write-hangs-on-a-host-that-missed-an-upgrade.md) | hang |
+| [Writers that wait for one chain stop all large writes of their mount](writers-of-a-down-chain-block-their-mount.md) | hang |
+| [The append after the one that reports a lost lease fails too](append-fails-again-after-the-report.md) | broken promise |
+| [An append can give `EINTR` on a host whose mount was frozen, or keeps crashing while it is cut off](append-is-refused-after-crashes-in-a-partition.md) | broken promise |
+| [Valid calls fail while the mount can start no thread](calls-fail-while-the-mount-has-no-thread.md) | broken promise |
 | [A `close` reports a dead host's loss although the bytes have been written again](close-reports-a-loss-that-was-rewritten.md) | needless error |
+| [After a snapshot, meta copies a last chunk without asking for room](copy-of-a-last-chunk-takes-preallocated-room.md) | broken promise |
+| [A creating `open` through an absolute symbolic link can give `ESTALE`](creating-open-through-a-link-gives-estale.md) | broken promise |
 | [A dead host that had only loaded from a writable mapping makes the file's next rename fail](dead-reader-of-a-writable-mapping-counts-as-a-loss.md) | needless error |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
+| [A container that has ended keeps the space of files that its read proxy had read](finished-container-keeps-deleted-files.md) | broken promise |
+| [Deleted files on a chain that is down hold up the freeing of all space](garbage-on-a-down-chain-holds-up-all-space.md) | broken promise |
 | [A remount just before a failover can report a loss that did not happen](handover-before-a-failover-reports-a-loss.md) | needless error |
+| [A killed Python job keeps the space of files that it had closed](killed-job-keeps-deleted-files.md) | broken promise |
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [After a failover, a link that an earlier call had followed can give a change `ESTALE`](old-link-uses-up-the-kernels-retry.md) | needless error |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
+| [A host's pause fails a log that has lost nothing](pause-fails-a-log-that-lost-nothing.md) | broken promise |
+| [The mount resumes a job that a scheduler has suspended](pause-resumes-a-suspended-job.md) | broken promise |
 | [While a volume is down, its root's owner can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md) | broken promise |
+| [The read proxy keeps its starter's cores and priority](proxy-keeps-its-starters-priority.md) | broken promise |
+| [A punch takes room, even another file's preallocated room](punch-takes-preallocated-room.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
+| [A host that returns reports its old loss for a file that has since been rewritten](returning-host-fails-a-rewritten-file.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
+| [`sendfile` can give `EAGAIN` from a descriptor with `O_DIRECT`](sendfile-gives-eagain-after-a-long-read.md) | broken promise |
 | [A successor that takes over 1.5 s to join inflates its sizes](slow-join-inflates-a-successors-sizes.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
+| [A worker with a native handler for SIGTERM keeps its leases](terminated-worker-keeps-its-leases.md) | broken promise |
 | [Files give `EIO` after two drives have lost writes, although the third has them all](two-old-copies-put-a-current-one-in-doubt.md) | broken promise |
 
 ## Partly fixed

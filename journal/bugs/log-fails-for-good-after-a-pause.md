@@ -15,8 +15,9 @@ The same holds after any other loss of nothing but appends, and across a remount
 **Cost.** A program that ignores the error gets a file that lacks bytes in the middle, rather than at the end.
 
 **Still open.** A log that was opened without `O_APPEND`, as by the shell's `>`, still fails. Its next write would leave zeros, or replace another host's bytes. Synchronous appends and those of over 16 MiB fail too.
-So do the appends of the Python package, whose program can open the file again.
+So do the appends of the Python package, whose program can open the file again. There a suspended job is enough, even with a synced log, since the job holds its own lease.
 RocksDB still needs `sync FILE` after a host's death, since its rename looks like that of a checkpoint.
 
 **Test.** `test_a_log_can_be_appended_to_again_after_its_loss_has_been_reported`, and `test_a_log_without_o_append_can_be_written_again`, which is expected to fail, in `testing/regressions/test_unsaved_writes.py`.
 `test_a_resumed_log_can_be_appended_to_after_a_remount` and `test_a_log_outlives_a_crash_that_stops_a_checkpoint` in `testing/regressions/test_resumed_logs.py`.
+`test_a_suspended_job_can_append_through_the_package_again` in `testing/regressions/test_needless_write_errors.py` is expected to fail too.

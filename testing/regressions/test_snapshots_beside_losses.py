@@ -1,0 +1,41 @@
+"""A snapshot that cannot give a file back neither passes for complete nor displaces one that can."""
+
+from harness import Lab, attempt, eventually, expect, known_issue, read_file, wait_until, write_file
+from test_chains_that_are_down import ONE_COPY, up_with_witnesses
+from test_incomplete_snapshots import omissions
+from test_lost_locks import is_eio
+
+
+@known_issue("schedule-deletes-snapshots-while-chains-are-down")
+def test_a_schedule_keeps_its_snapshots_while_the_files_new_versions_are_on_dead_chains(lab: Lab) -> None:
+    def save(version: bytes) -> None:
+        for number in range(24):
+            write_file(tree / str(number), version)
+
+    up_with_witnesses(lab, ONE_COPY)
+    (tree := lab.path(0, "tree")).mkdir()
+    save(b"old")
+    lab.catena("snapshot", "schedule", tree, "--every", "10s", "--keep", 2)
+    wait_until(lambda: omissions(lab, tree), "the schedule runs")
+    save(b"new")
+    lab.kill("storage-0")
+    wait_until(lambda: lab.status().get("unavailable"), "chains are unavailable")
+    oldest = min(omissions(lab, tree))
+    expect(not eventually(lambda: oldest not in omissions(lab, tree), 55), "the oldest snapshot is deleted")
+
+
+@known_issue("snapshot-of-a-file-in-doubt-counts-as-complete")
+def test_a_snapshot_in_which_a_file_is_in_doubt_does_not_pass_for_complete(lab: Lab) -> None:
+    lab.up(mounts=1)
+    tree, backup, store = lab.path(0, "tree"), lab.scratch / "backup", lab.flag("meta-0", "--store")
+    tree.mkdir()
+    write_file(tree / "table", b"in the backup")
+    lab.admin("backup", "--to", backup)
+    write_file(tree / "table", b"overwritten", 0)
+    lab.kill("meta-0")
+    assert "/table" in lab.admin("restore volume", "--from", backup, "--store", store, "--replace").stdout
+    lab.do("start", "meta-0")
+    wait_until(lambda: lab.admin("restore finish", check=False).status == 0, "the restore is finished")
+    wait_until(lambda: is_eio(attempt(read_file, tree / "table")), "the file is in doubt")
+    created = lab.catena("snapshot", "create", tree, "first", check=False)
+    expect(created.status != 0, f"the command gives {created}")
