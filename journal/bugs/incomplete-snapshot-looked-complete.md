@@ -12,6 +12,8 @@
 That view is numbered by the snapshot's ID, so nothing new is stored, and older snapshots get it too.
 It needs format level 8: an outside test found that 0.4.0's command, on a host that is yet to be upgraded, stops at that name and restores nothing.
 
+Opening it fails too. At first only reads did, and a test of that fix showed that `cp` then emptied the live file that it was to replace.
+
 **An option that lost.** Keeping the file as a member would freeze its chunks under a host that may still be writing them in place.
 
 **Test.** `test_a_file_that_a_schedule_left_out_keeps_its_name_and_gives_an_error`.

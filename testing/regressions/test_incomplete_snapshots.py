@@ -110,6 +110,8 @@ def test_a_file_that_a_schedule_left_out_keeps_its_name_and_gives_an_error(lab: 
         attempt(lab.package().CatenaFileSystem().cat_file, in_volume),
     ]
     expect(all(map(is_eio, reads)), f"a mount and the package read {reads}")
+    opening = attempt(os.open, snapshot / "job/log", os.O_RDONLY)
+    expect(is_eio(opening), "the file opens, so `cp` would empty its destination")
 
     restored = lab.catena("snapshot", "restore", snapshot, lab.path(0, "copy"), check=False)
     expect(restored.status == INCOMPLETE and "job/log" in restored.stderr, f"a restore gives {restored}")

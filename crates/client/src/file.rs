@@ -365,6 +365,10 @@ impl Core {
         if options.write && state.is_immutable {
             return Err(meta::Error::Immutable.into());
         }
+        // Meta refuses this for a file that a snapshot has left out. `cp` empties its destination before its first read.
+        if kind == Kind::File && state.is_immutable && state.attributes.changed == Default::default() {
+            self.lease(inode, state, Want::Read)?;
+        }
         if options.write {
             self.check_not_executed(inode, state)?;
         }
