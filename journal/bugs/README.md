@@ -10,14 +10,17 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [For a second after a writer closes a copy of its descriptor, other hosts' writes are not durable](closed-copy-lets-other-hosts-buffer.md) | lost data |
 | [On a large cluster, the writes of the last 22 s can be lost unnoticed if all their drives forget them](commit-counts-are-saved-late-on-a-large-cluster.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
+| [An append that a quota refuses makes a merge lose a synced write](refused-append-spoils-a-merge.md) | lost data |
 | [While dead chains await the operator, a schedule deletes the snapshots that could restore their files](schedule-deletes-snapshots-while-chains-are-down.md) | lost data |
 | [On a mount, a snapshot's deletion that has waited through a restore still deletes](snapshots-deletion-is-replayed-after-a-restore.md) | lost data |
 | [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [A killed process's write can land in some of its chunks only](killed-shared-write-skips-a-chunk.md) | wrong answer |
+| [After a merge, a snapshot's open files keep their old bytes](merge-leaves-snapshot-pages.md) | wrong answer |
 | [A shared write that gives `ENOSPC` can have stored one of its chunks](refused-shared-write-stores-a-part.md) | wrong answer |
 | [After a restore, a file that was half written at the backup syncs cleanly](restore-vouches-for-a-half-written-file.md) | wrong answer |
 | [A snapshot in which a file gives `EIO` counts as complete](snapshot-of-a-file-in-doubt-counts-as-complete.md) | wrong answer |
+| [`syncfs` succeeds on a file that lacks bytes, once another host has read it](syncfs-misses-a-recalled-file.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [A crash with thousands of modified mapped files hangs the mount](crash-with-many-modified-files-hangs-the-mount.md) | hang |
