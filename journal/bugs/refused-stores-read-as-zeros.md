@@ -13,7 +13,7 @@ Files that programs lock in parts and use as shared memory are exempt. They have
 
 **Cost.** The whole file gives `EIO`, and not only the lost pages. Other hosts' reads fail only from format level 8.
 
-**Two slips in the first fix,** both found by reading it. The host whose stores were refused could never read the file again, even after another had saved it anew (`test_a_host_whose_stores_were_refused_reads_another_hosts_new_save`).
+**Two slips in the first fix,** both found by reading it. [One is open.](refusal-of-stores-outlasts-a-new-save.md)
 And a host counted as a file's mapper although it had only a write-only descriptor (`test_a_log_whose_dead_writer_had_copied_it_stays_a_log`).
 
 **Test.** `test_each_call_that_vouches_for_a_file_fails_after_each_kind_of_loss` in `testing/regressions/test_short_saves.py`.

@@ -51,11 +51,7 @@ impl Client {
 impl Core {
     /// For a file that may be unreadable. The state may have been unlocked.
     pub fn check_readable(&self, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
-        // Once meta knows of the refusal, another host can end it.
-        let is_untold =
-            |state: &State| state.has_refused_stores() && !(self.stores_flaws() && state.has_told_loss());
-        if is_untold(state) || self.acquire(inode, state, Want::Name, None)?.is_unreadable || is_untold(state)
-        {
+        if state.has_refused_stores() || self.acquire(inode, state, Want::Name, None)?.is_unreadable {
             return Err(Error::io("the file has lost writes; 'sync FILE' accepts it as it is"));
         }
         Ok(())

@@ -92,11 +92,6 @@ impl State {
         self.stores.are_refused && self.errors.has_unreported()
     }
 
-    /// Whether meta has heard of the latest dropped stores.
-    pub fn has_told_loss(&self) -> bool {
-        self.stores.loss_at_meta == self.errors.dropped_at()
-    }
-
     pub fn may_have_modified_pages(&self) -> bool {
         self.writable_opens > 0 && (self.pages.may_exist || self.invalidator.is_dropping(self.id))
     }

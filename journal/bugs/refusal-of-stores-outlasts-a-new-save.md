@@ -1,0 +1,13 @@
+# A host whose stores were refused cannot read the file after another host has saved it anew
+
+**Status:** open. **Kind:** broken promise. **Area:** the kernel's cache.
+
+**How it showed.** A job's stores to a mapping met the quota. The job ran again on another host, and synced the file. The first host still gave `EIO` for every read, until `sync FILE` was run there.
+
+**Found by.** A test of [the fix that made such a file unreadable](refused-stores-read-as-zeros.md).
+
+**Cause.** `check_readable` goes by the host's own record of the refusal, which only a sync or a truncate on that host clears.
+
+**An attempt that failed.** The check went by meta's answer alone, once meta had been told of the loss. The read then gave no answer in 30 s, which is worse than the error, so the change was taken back. What it waited for is not known.
+
+**Test.** `test_a_host_whose_stores_were_refused_reads_another_hosts_new_save` in `testing/regressions/test_short_saves.py`.
