@@ -59,6 +59,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The read proxy keeps its starter's cores and priority](proxy-keeps-its-starters-priority.md) | broken promise |
 | [A punch takes room, even another file's preallocated room](punch-takes-preallocated-room.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
+| [A host whose stores were refused cannot read the file after another host has saved it anew](refusal-of-stores-outlasts-a-new-save.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A host that returns reports its old loss for a file that has since been rewritten](returning-host-fails-a-rewritten-file.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
