@@ -814,6 +814,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`restore table` undoes `abandon` and `drain`](table-restore-undoes-abandon-and-drain.md) | broken promise |
 | [Python: reads failed while the read proxy was being terminated](terminated-read-proxy-fails-reads.md) | broken promise |
 | [A test restarted etcd before the old process had ended](test-restarted-etcd-before-it-had-ended.md) | faulty test |
+| [A test stopped a standby that had just won the election](test-stopped-a-standby-that-had-just-won.md) | faulty test |
 | [A test took empty chunks past the end for losing copies](test-took-chunks-bound-ahead-for-losers.md) | broken promise |
 | [Some tests assumed a quiet machine](tests-assumed-a-quiet-machine.md) | faulty test |
 | [A lab or a test could abort someone else's mount](tests-could-abort-another-mount.md) | faulty test |

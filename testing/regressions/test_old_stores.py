@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import (
+    Lab,
     attempt,
     eventually,
     expect,
@@ -258,6 +259,16 @@ def standby_and_leader(lab):
     return sorted(METAS, key=last_term)
 
 
+def copy_etcd_behind_a_stopped_standby(lab: Lab) -> tuple[str, str]:
+    """The standby stops first. One that has read past the copy needs no witness. And the copy stalls etcd,
+    which could depose the leader, and a deposed leader needs a manager before it leads again."""
+    standby, leader = standby_and_leader(lab)
+    lab.signal(signal.SIGSTOP, standby)
+    stop_the_drives_learning(lab)
+    lab.copy_disks(*ETCD)
+    return standby, leader
+
+
 def expect_refusal_by(lab, meta, log_before):
     """Waits until the meta server exits, which it must do without leading again."""
 
@@ -272,12 +283,9 @@ def expect_refusal_by(lab, meta, log_before):
 def test_a_standby_asks_the_witnesses_however_quickly_etcd_has_restarted(lab):
     up_with_a_standby(lab)
     commands = [lab.command_line(member) for member in ETCD]
-    stop_the_drives_learning(lab)
-    # Lets the volume fall idle. A standby that has read past the copy needs no witness.
+    # Lets the volume fall idle, and the standby catch up.
     time.sleep(3)
-    lab.copy_disks(*ETCD)
-    standby, leader = standby_and_leader(lab)
-    lab.signal(signal.SIGSTOP, standby)
+    standby, leader = copy_etcd_behind_a_stopped_standby(lab)
     log_before = lab.log(standby)
     os.mkdir(lab.path(0, "new"))
     lab.signal(signal.SIGSTOP, leader, *MOUNTS)
@@ -311,10 +319,7 @@ def test_a_leader_that_was_deposed_before_the_power_cut_asks_the_witnesses(lab):
 
 def test_a_leader_that_outlives_the_power_cut_does_not_vouch_for_the_old_copy(lab):
     up_with_a_standby(lab)
-    stop_the_drives_learning(lab)
-    lab.copy_disks(*ETCD)
-    standby, leader = standby_and_leader(lab)
-    lab.signal(signal.SIGSTOP, standby)
+    standby, leader = copy_etcd_behind_a_stopped_standby(lab)
     log_before = lab.log(standby)
     os.mkdir(lab.path(0, "new"))
     lab.kill(*ETCD, *MOUNTS)
