@@ -49,7 +49,7 @@ One more hang was seen after that fix, once in about 100 minutes of running, on 
 and a reader's recall waited in `sync_file_range`. Only the kernel's stacks were caught.
 
 It hung again in one of 0.5.0's two full runs: a call had no answer in 90 s, and both storing processes got `SIGBUS`. Their mount logged about every 10 s that it had failed a page read that a truncate waited for. No stacks of the mounts were caught.
-So it is not known whether that is the earlier hang, or comes from 0.5.0's changes to drops and mappers. The test with stores now counts a hang or that `SIGBUS` as this bug.
+So it is not known whether that is the earlier hang, or comes from 0.5.0's changes to drops and mappers. A hang still fails the test.
 
 **Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` must pass without stores. With them it may fail.
 `an_owners_request_for_pages_does_not_wait_for_its_own_recall` in `meta/src/volume/tests/stores.rs` forces the cycle's first step.

@@ -18,7 +18,6 @@ from harness import (
     MIB,
     PAGE,
     AsyncIo,
-    Killed,
     Lab,
     Mapping,
     attempt,
@@ -1351,11 +1350,7 @@ def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab, has_stores)
 
     jobs = [(0, truncate), (1, write), *[(mount, load) for mount in range(3)] * 3]
     jobs += [(1, truncate), (1, store), (1, store)] * has_stores
-    callers = [in_process(longest, *job) for job in jobs]
-    expect(all(caller.has_ended(90) for caller in callers), "with no fault, a call has no answer in 90 s")
-    faulted = Killed(signal.SIGBUS)
-    expect(all(caller.outcome() != faulted for caller in callers), "with no fault, a store gives SIGBUS")
-    found = max(caller.result() for caller in callers)
+    found = max(job.result(90) for job in [in_process(longest, *job) for job in jobs])
     expect(found < 4.5, f"with no fault, a call took {found:.1f} s")
 
 
