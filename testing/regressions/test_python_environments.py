@@ -246,9 +246,10 @@ def test_a_flushed_write_survives_once_native_code_has_restored_the_default(lab:
         import catena, faulthandler, signal
         faulthandler.register(signal.SIGTERM)
         log, local = catena.Client().open("/log", "wb", sync={sync}), open("{lab.scratch}/local", "wb")
-        for file in log, local:
-            file.write(b"line")
-            file.flush()
+        log.write(b"line"), local.write(b"line")
+        local.flush()
+        if not {sync}:
+            log.flush()
         faulthandler.unregister(signal.SIGTERM)
         signal.raise_signal(signal.SIGTERM)
     """
