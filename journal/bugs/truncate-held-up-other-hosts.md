@@ -48,8 +48,18 @@ The last stalls that were traced showed no cycle, but a page read that kept losi
 One more hang was seen after that fix, once in about 100 minutes of running, on a badly overloaded machine. A truncate had no answer after 20 s. On its host, a lowering of the size waited for a page,
 and a reader's recall waited in `sync_file_range`. Only the kernel's stacks were caught.
 
-It hung again in one of 0.5.0's two full runs: a call had no answer in 90 s, and both storing processes got `SIGBUS`. Their mount logged about every 10 s that it had failed a page read that a truncate waited for. No stacks of the mounts were caught.
-So it is not known whether that is the earlier hang, or comes from 0.5.0's changes to drops and mappers. A hang still fails the test.
+It hung again in one of 0.5.0's two full runs: a call had no answer in 90 s, and both storing processes got `SIGBUS`. Their mount logged about every 10 s that it had failed a page read that a truncate waited for.
+A delay before each page read made that recur once in 30 runs, and a print of both sides' state gave the cycle, which is older than 0.5.0:
+
+1. A truncate began between two write-backs of a drop. Its host was to give the file up after those, in case another host had stores. So the truncate kept no lease, although meta had said that nobody's stores waited.
+2. Another host extended the file while the first kernel still waited for a page. Its round of notices waited for the first host's raise, and that for the truncate.
+3. The page's read waited for the followers. The extending host was one of them, and only the next round would have told it.
+
+Such a truncate now keeps its lease (`record_turn` in `client/src/write/merge.rs`). And a wait for the followers no longer depends on its own host's answer: after 100 ms meta tells the others beside the round (`tell_beside_round`).
+
+The second change alone was not enough. With a third of the truncates made to keep no lease, 7 of 8 runs still had a round that took over 2 s.
+A page read can also wait for a lease that another host keeps, whose own page read waits for the followers. A truncate that has really passed another host's stores still keeps no lease, so that wait can still end in `SIGBUS` after 15 s.
 
 **Test.** `test_truncates_of_a_file_that_other_hosts_map_stall_no_call` in `testing/regressions/test_mapped_stores.py` must pass without stores. With them it may fail.
 `an_owners_request_for_pages_does_not_wait_for_its_own_recall` in `meta/src/volume/tests/stores.rs` forces the cycle's first step.
+`test_a_truncate_between_two_write_backs_holds_up_no_load_and_no_other_hosts_growth` forces the last cycle, and `a_reader_does_not_wait_for_its_own_answer_to_a_notice` its third step.

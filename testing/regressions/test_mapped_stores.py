@@ -1354,6 +1354,31 @@ def test_truncates_of_a_file_that_other_hosts_map_stall_no_call(lab, has_stores)
     expect(found < 4.5, f"with no fault, a call took {found:.1f} s")
 
 
+def test_a_truncate_between_two_write_backs_holds_up_no_load_and_no_other_hosts_growth(lab: Lab) -> None:
+    lab.up(mounts=3)
+    here, there, third = lab.paths("file")
+    write_file(there, b"a" * MIB)
+    # An old file is mapped under a cached lease.
+    os.utime(there, (1, 1))
+    mine, theirs = opened(here), opened(there)
+    first, second, unread = (Mapping(mine, PAGE, page * PAGE) for page in (0, 2, 200))
+    for mapping in first, second:
+        mapping.store(0, b"s")
+    read_file(third, 0, 1)
+    # The growth begins a drop, whose first write-back waits for the third host. The truncate stops the next.
+    lab.do("pause", "mount-2")
+    calls = [
+        in_thread(os.ftruncate, theirs, 2 * MIB).settle(0.2),
+        in_thread(os.ftruncate, mine, MIB - 9).settle(0.2),
+        in_thread(unread.try_load, 0, 1).settle(0.2),
+    ]
+    lab.do("resume", "mount-2")
+    # The mount fails a page read after 15 s.
+    expect(eventually(lambda: all(call.has_ended() for call in calls), 14), "the calls wait for each other")
+    expect([call.outcome() for call in calls] == [None, None, b"a"], "a call fails")
+    expect([read_file(there, page * PAGE, 1) for page in (0, 2)] == [b"s"] * 2, "a store is lost")
+
+
 @pytest.mark.skip_silent_witnesses
 def test_a_truncate_that_goes_ahead_of_a_stat_does_not_wait_for_the_recall_that_the_stat_holds_up(lab):
     lab.up()

@@ -66,7 +66,7 @@ pub(crate) struct WriteBacks {
     uncovered: u64,
     /// They are [overtaken](super::stores), as are any that the present pages still bring.
     pub are_overtaken: bool,
-    /// Counts the times that the queue has stopped being empty.
+    /// Counts the times that the queue has stopped being empty, or has [had its turn](Self::record_turn).
     round: u64,
     /// A thread is applying the first of the queue.
     is_applying: bool,
@@ -96,6 +96,11 @@ impl WriteBacks {
     /// From now on another host can write before the queued write-backs are applied.
     pub fn uncover(&mut self) {
         self.uncovered = self.latest();
+    }
+
+    /// This host has become the owner while no other host had stores waiting, so it need not give the file up for theirs.
+    pub fn record_turn(&mut self) {
+        (self.round, self.readers_wait) = (self.round + 1, None);
     }
 
     pub fn latest(&self) -> u64 {
@@ -297,8 +302,13 @@ impl Core {
         }
         // The next lease comes only after the other hosts' stores.
         let Some(round) = state.write_backs.readers_wait else { return };
+        // A truncate may hold the drop up, and come to keep a later ownership.
+        let give_up = |state: &mut Guard<'_>| {
+            let is_due = state.write_backs.readers_wait.is_some();
+            is_due.then(|| self.give_up_mode_at_once(inode, state, AfterCommit::Release)).transpose()
+        };
         if state.owner.is_some()
-            && let Ok(release) = self.give_up_mode(inode, state, AfterCommit::Release)
+            && let Ok(Some(release)) = self.after_dropping_pages(inode, state, give_up)
         {
             Guard::unlocked(state, || inode.session.release(&[release]));
         }

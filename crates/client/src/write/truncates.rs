@@ -142,7 +142,11 @@ impl Core {
             self.inodes.end_names(inode.id, state);
             self.inodes.watch(inode, state);
         }
-        state.owner.iter_mut().for_each(|owner| owner.has_gone_ahead |= !info.has_passed_no_stores);
+        match &mut state.owner {
+            Some(_) if info.has_passed_no_stores && still_owns => state.write_backs.record_turn(),
+            Some(owner) => owner.has_gone_ahead |= !info.has_passed_no_stores,
+            None => {}
+        }
         Ok(info)
     }
 }

@@ -14,6 +14,7 @@
 //! [waits for them](Volume::await_followers) too. Otherwise a later call on a follower's host could end at the old size.
 //!
 //! Invariants:
+//! - That wait never depends on the waiting client's own answer to a notice, which its page read may be holding up.
 //! - A follower is taken to have more than the published size only while a range lease covers the end of such a write.
 //! - A writer skips its announcements only after an inode's information has said that no other client follows.
 //! - A client counts as a follower only once every other writer has answered a query, which ends that permission. A
@@ -56,6 +57,8 @@ pub struct Followers {
     round: Round,
     awaited: BTreeSet<ClientId>,
     finished: Round,
+    /// The followers that have been [told beside that round](Volume::tell_beside_round), each with its notice and the size then.
+    told_beside: BTreeMap<ClientId, (Serial, u64)>,
     /// The clients whose announcements have waited for the followers to fetch the size, since they were last told to.
     announcers: BTreeSet<ClientId>,
     /// The furthest end that has been announced of a write under a range lease.
@@ -133,6 +136,7 @@ impl Volume {
     pub(super) fn add_follower_with_size(&mut self, inode: InodeId, client: ClientId, size: u64) {
         let published_size = self.published_size(inode);
         let (since, followers) = (Serial(self.serial), self.followers.entry(inode).or_default());
+        followers.told_beside.remove(&client);
         followers.rewritten_size.get_or_insert(published_size);
         followers.clients.entry(client).or_insert(Follower { since, size, was_cut: false }).since = since;
         // The last leader may have ended before it could tell this follower.
@@ -145,6 +149,7 @@ impl Volume {
     pub(super) fn cut_followed_sizes(&mut self, inode: InodeId, size: u64) {
         let published_size = self.published_size(inode);
         let Some(followers) = self.followers.get_mut(&inode) else { return };
+        followers.told_beside.clear();
         if size < published_size {
             followers.rewritten_size = followers.rewritten_size.min(Some(size));
             followers.cut_from = Some(published_size);
@@ -276,6 +281,7 @@ impl Volume {
         let followers = self.followers.entry(inode).or_default();
         followers.note_if_finished();
         followers.round = round;
+        followers.told_beside.clear();
         for follower in told {
             self.await_size(inode, follower, notice);
             let known = self.followers.get_mut(&inode).and_then(|it| it.clients.get_mut(&follower));
@@ -366,8 +372,31 @@ impl Volume {
                 // Readers must not keep the writers from their round.
                 self.tell_announced_size(inode, client);
             }
+        } else if except.is_some_and(|it| self.holds_up_round(inode, it)) {
+            self.tell_beside_round(inode, size);
         }
         Err(AttemptError::Queue(inode, Reason::Followers { is_announcer: false }))
+    }
+
+    fn holds_up_round(&self, inode: InodeId, client: ClientId) -> bool {
+        let notice = self.sessions.get(&client).and_then(|it| it.size_notices.get(&inode));
+        notice.is_some_and(|it| self.now.moment - it.sent >= ANNOUNCEMENT_DUE)
+    }
+
+    /// Tells the followers that lack `needed`, and that the round in progress does not await, since the next round may never begin.
+    /// A raise waits for its kernel's truncate, that for a page read, and that for these followers.
+    fn tell_beside_round(&mut self, inode: InodeId, needed: u64) {
+        let (size, followers) = (self.published_size(inode), &self.followers[&inode]);
+        // An answer counts for the round too.
+        let buffered_size = Some(if followers.round.is_buffered { followers.round.size } else { 0 });
+        let is_untold =
+            |it: &ClientId| !followers.awaited.contains(it) && !followers.told_beside.contains_key(it);
+        for follower in Vec::from_iter(self.followers_behind(inode, needed).filter(is_untold)) {
+            let serial = self.next_serial();
+            self.followers.entry(inode).or_default().told_beside.insert(follower, (serial, size));
+            let notice = Notice::SizeChanged { inode, serial, buffered_size, was_cut: false };
+            self.notify(follower, Gate::default(), notice);
+        }
     }
 
     fn await_size(&mut self, inode: InodeId, follower: ClientId, notice: SizeNotice) {
@@ -379,8 +408,10 @@ impl Volume {
         let Some(followers) = self.followers.get_mut(&inode).filter(|it| it.round.serial <= query) else {
             return;
         };
+        let beside = followers.told_beside.extract_if(client..=client, |_, it| it.0 == query).next();
+        let size = beside.map_or(0, |(_, (_, size))| size).max(followers.round.size);
         if let Some(follower) = followers.clients.get_mut(&client).filter(|_| follows) {
-            follower.size = follower.size.max(followers.round.size);
+            follower.size = follower.size.max(size);
         }
         // The client may have opened the file again since it answered.
         if !follows && followers.clients.get(&client).is_some_and(|it| it.since < query) {

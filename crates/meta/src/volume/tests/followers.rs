@@ -159,6 +159,31 @@ fn a_reader_of_a_new_size_waits_for_the_other_followers() {
 }
 
 #[test]
+fn a_reader_does_not_wait_for_its_own_answer_to_a_notice() {
+    for has_grown_again in [false, true] {
+        let mut rig = Rig::new();
+        let inode = rig.make_written("file", CHUNK);
+        [A, B].into_iter().for_each(|it| _ = rig.info(it, Operation::FollowSize { inode }));
+        rig.call(A, truncate(inode, 2 * CHUNK)).unwrap();
+        let stop_answering = |peer: &mut Peer| (peer.notices, peer.behaviour) = (vec![], Behaviour::Manual);
+        stop_answering(rig.peer(B));
+        // This round leaves A out, and B's answer waits for B's page read.
+        let announcement = rig.send(A, Operation::AnnounceSize { inode, end: None });
+        if has_grown_again {
+            rig.call(C, truncate(inode, 3 * CHUNK)).unwrap();
+        }
+        stop_answering(rig.peer(A));
+        let reader = rig.send(B, Operation::AwaitFollowers { inode, size: 3 * CHUNK });
+        assert!(rig.wait(reader, 3 * ANNOUNCEMENT_DUE).is_none());
+        confirm(&mut rig, A, true);
+        assert!(rig.wait(reader, ANNOUNCEMENT_DUE).is_some_and(|it| it.is_ok()));
+        assert!(rig.answer(announcement).is_none());
+        confirm(&mut rig, B, true);
+        assert!(rig.answer(announcement).is_some());
+    }
+}
+
+#[test]
 fn a_snapshot_waits_until_its_own_caller_has_the_sizes_that_it_shows() {
     let mut rig = Rig::with_snapshots();
     let inode = rig.make_written("file", CHUNK);
