@@ -13,7 +13,7 @@
 
 **Fix.** One function says which snapshots have expired (`expired_snapshots`).
 Each kept snapshot that lacks a file, or its dropped writes, keeps the last earlier one that has that file in full. Nothing expires before `restore finish`.
-While the volume has files in doubt, or may have some with lost chunks, the schedule also keeps its oldest `--keep` snapshots, which are those that it had when the damage came.
+While the volume has files in doubt, or may have some with lost chunks, the schedule also keeps its oldest `--keep` snapshots, which are those that it had when the damage came. [A later fix](schedule-deletes-snapshots-while-chains-are-down.md) replaced that count with dates.
 
 **Cost.** While any file of the volume is damaged, each of its schedules holds up to twice as many snapshots.
 

@@ -6,7 +6,6 @@ from test_incomplete_snapshots import omissions
 from test_lost_locks import is_eio
 
 
-@known_issue("schedule-deletes-snapshots-while-chains-are-down")
 def test_a_schedule_keeps_its_snapshots_while_the_files_new_versions_are_on_dead_chains(lab: Lab) -> None:
     def save(version: bytes) -> None:
         for number in range(24):

@@ -283,6 +283,11 @@ impl ChunkClient {
         self.0.table.view().abandoned.iter().copied().collect()
     }
 
+    /// The revision that this client's copy of the chain table has reached.
+    pub fn table_revision(&self) -> u64 {
+        self.0.table.view().revision
+    }
+
     /// Chains are numbered from zero up to this.
     pub fn chain_count(&self) -> u32 {
         self.0.table.view().chain_count()

@@ -62,7 +62,7 @@ pub struct View {
     pub full_chains: HashSet<ChainId>,
     pub space: Space,
     pub chains_received: u64,
-    revision: u64,
+    pub revision: u64,
     fetched: Option<Instant>,
     whole: bool,
     /// Why the last fetch failed, if it did.

@@ -163,6 +163,7 @@ impl Leadership {
             () = self.watch_usage(&term) => false,
             never = crate::room_claims::renew_for_ever(&term, self.chunks.manager()) => match never {},
             never = crate::abandoned_files::watch_for_ever(&term) => match never {},
+            never = crate::chain_reports::answer_for_ever(&term) => match never {},
             () = crate::rollbacks::follow(&term, self.settings.volume) => false,
             () = term.until_contradicted() => true,
             outcome = watch_fleet(&term, &lineage_guard, may_give_way) => {

@@ -13,6 +13,7 @@
 //! - `relay` passes on the writes of hosts that cannot reach the chains.
 
 mod abandoned_files;
+mod chain_reports;
 #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is never simulated")]
 pub mod check;
 mod collection_failures;

@@ -64,6 +64,7 @@ pub struct Term {
     /// A witness has seen changes that this leader lacks.
     contradicted: Notify,
     pub inspections_wanted: Notify,
+    pub chain_report_wanted: Notify,
     /// The manager has found that the volume's chunks take far more than its quota.
     pub is_overfull: AtomicBool,
 }
@@ -131,6 +132,7 @@ impl Term {
             awaits_witnesses,
             contradicted: Notify::new(),
             inspections_wanted: Notify::new(),
+            chain_report_wanted: Notify::new(),
             is_overfull: AtomicBool::new(false),
         })
     }
@@ -305,6 +307,9 @@ impl Term {
         }
         if state.volume.wants_inspections() {
             self.inspections_wanted.notify_one();
+        }
+        if state.volume.wants_chain_report() {
+            self.chain_report_wanted.notify_one();
         }
         let wants_commit = state.volume.wants_commit();
         drop(state);

@@ -18,6 +18,8 @@ pub struct Abandoned {
     pub chains: BTreeSet<ChainId>,
     /// When it heard of the latest. Earlier write epochs may have chunks there that they have yet to publish.
     noticed: Epoch,
+    /// When it last recorded a chunk as missing.
+    last_missing: Epoch,
     /// The last search found a file with data on them.
     has_files: bool,
     /// No live inode below this has data on them, and none at all if it is `None`. Unlike the search, which goes by names, this
@@ -37,6 +39,13 @@ impl Volume {
         self.has_lost_files()
             || first_unchecked.is_some()
             || !chains.is_empty() && writers.any(|epoch| epoch < *noticed)
+    }
+
+    /// If files may be lost, an epoch by which all of them were.
+    pub(super) fn lost_files_noticed(&self) -> Option<Epoch> {
+        let term_began = Epoch(self.serial >> Epoch::TERM_SHIFT << Epoch::TERM_SHIFT);
+        let latest = term_began.max(self.abandoned.noticed).max(self.abandoned.last_missing);
+        self.may_have_lost_files().then_some(latest)
     }
 
     /// Takes in the chain table's list, which only grows while this process runs.
@@ -105,6 +114,9 @@ impl Volume {
                 && lost.is_none_or(|lost| self.tree.has_loss(chunk, lost))
             {
                 self.change(Change::LostChunk { chunk, lost });
+                if lost.is_some() {
+                    self.abandoned.last_missing = self.next_epoch();
+                }
             }
         }
     }

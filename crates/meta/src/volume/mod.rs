@@ -28,7 +28,7 @@
 //! | Advisory locks | `locks`, `lock_turns` | `LockTurns` |
 //! | Writing files | `writing`, `range_leases`, `range_index`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeIndex`, `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
-//! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler` |
+//! | Snapshots | `snapshots` | `Barriers`, `Deletion`, `ViewPages`, `Scheduler`, `Outage` |
 //! | Space | `quota`, `garbage` | `QuotaLedger`, `Cleanup` |
 //! | Chunks that are lost, or may hold old bytes | `write_history`, `doubts`, `lost_files` | `DoubtState`, `Abandoned` |
 
@@ -92,6 +92,7 @@ pub use garbage::GarbageCursor;
 pub use jobs::{Job, JobError, Purpose, Work};
 pub use room::Supply;
 pub use sessions::LEASE_EXPIRES_AFTER;
+pub use snapshots::ChainReport;
 pub use writing::indexes;
 
 use self::appends::Backlogs;
@@ -261,6 +262,7 @@ pub struct Volume {
     view_pages: snapshots::ViewPages,
     deletion: Option<Deletion>,
     scheduler: Scheduler,
+    outage: snapshots::Outage,
     doubt_state: doubts::DoubtState,
     abandoned: lost_files::Abandoned,
     /// The large layout that was granted last, as it was sent, unless any layout has changed since.
@@ -313,6 +315,7 @@ impl Volume {
             view_pages: Default::default(),
             deletion: None,
             scheduler: Scheduler::default(),
+            outage: Default::default(),
             doubt_state: Default::default(),
             abandoned: Default::default(),
             last_layout_sent: RefCell::default(),

@@ -20,6 +20,7 @@ mod barrier;
 mod deletion;
 mod grafts;
 mod omissions;
+mod outages;
 mod restoring;
 mod schedules;
 mod space;
@@ -36,6 +37,7 @@ use catena_wire::meta::{
 pub use self::barrier::Barriers;
 pub use self::deletion::Deletion;
 pub use self::omissions::OmissionsById;
+pub use self::outages::{ChainReport, Outage};
 pub use self::schedules::Scheduler;
 pub use self::views::ViewPages;
 use super::namespace::position;

@@ -98,8 +98,8 @@ impl Volume {
 
     /// Those of a schedule's snapshots, given oldest first, that it may delete while it keeps the newest `keep`.
     ///
-    /// A kept snapshot that lacks a file keeps the last one before it that has the file in full. And any snapshot from before
-    /// a loss may have a damaged file's last good version. As none was deleted since, those are the oldest.
+    /// A kept snapshot that lacks a file keeps the last one before it that has the file in full. Those from before
+    /// [a loss](super::outages) stay too.
     pub(super) fn expired_snapshots(&self, ids: &[u64], keep: usize) -> Vec<u64> {
         let is_restoring = self.tree.spared_below > 0;
         let end = if is_restoring { 0 } else { ids.len().saturating_sub(keep) };
@@ -122,7 +122,6 @@ impl Volume {
                 expired.push(id);
             }
         }
-        let has_damage = self.tree.doubts.count() > 0 || self.may_have_lost_files();
-        expired.into_iter().rev().skip(if has_damage { keep } else { 0 }).collect()
+        expired.into_iter().rev().filter(|&id| !self.predates_a_loss(id)).collect()
     }
 }

@@ -8,6 +8,7 @@
 //! - A run that cannot take its snapshot deletes none.
 //! - Retention goes by count, so neither an outage nor a wrong clock can expire all of a schedule's snapshots.
 //! - While a file is [left out](super::omissions), the last snapshot that has it stays, in addition to that count.
+//! - So do the snapshots from before [an outage or a loss](super::outages), while that lasts.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -167,7 +168,12 @@ impl Volume {
         }
         self.scheduler.run = None;
         let Some(&StoredSchedule { keep, .. }) = self.tree.snapshots.schedules.get(&run.key) else { return };
-        let Some(operation) = self.next_operation(run, keep) else {
+        let operation = self.next_operation(run, keep);
+        if run.has_snapshot && (operation.is_some() || self.outage.may_last()) && !self.check_chain_report() {
+            self.scheduler.run = Some(run);
+            return;
+        }
+        let Some(operation) = operation else {
             return self.store_schedule(
                 run.key,
                 Some(StoredSchedule { keep, due: run.start + i64::from(run.key.1) }),

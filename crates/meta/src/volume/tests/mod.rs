@@ -187,6 +187,8 @@ struct Rig {
     jobs: Vec<Job>,
     peers: BTreeMap<ClientId, Peer>,
     store_is_up: bool,
+    /// What the manager reports, or `None` while it does not answer.
+    down_chains: Option<Vec<u32>>,
 }
 
 impl Rig {
@@ -198,8 +200,9 @@ impl Rig {
         let (store, now) = (Store::default(), later(Time::default(), Duration::from_secs(100)));
         let volume = store.elect(settings, 1, now);
         let (replies, jobs, peers) = Default::default();
+        let (store_is_up, down_chains) = (true, Some(Vec::new()));
         let mut rig =
-            Self { store, volume, term: 1, now, tickets: 0, replies, jobs, peers, store_is_up: true };
+            Self { store, volume, term: 1, now, tickets: 0, replies, jobs, peers, store_is_up, down_chains };
         for client in [A, B, C] {
             rig.peers.insert(client, Peer::default());
             rig.join(client, None, vec![]);
@@ -376,6 +379,12 @@ impl Rig {
     }
 
     fn settle(&mut self) {
+        if self.volume.wants_chain_report() {
+            self.volume.learn_chain_report(self.down_chains.as_ref().map(|chains| super::ChainReport {
+                down: chains.iter().copied().map(catena_types::ChainId).collect(),
+                ..Default::default()
+            }));
+        }
         loop {
             while self.store_is_up && self.volume.wants_commit() {
                 self.volume.seal().iter().for_each(|batch| self.store.apply(batch));

@@ -164,6 +164,49 @@ fn a_schedule_keeps_its_oldest_snapshots_until_an_abandoned_chains_files_are_kno
 }
 
 #[test]
+fn a_schedule_keeps_the_snapshots_from_before_an_outage_until_it_ends() {
+    for down_chains in [Some(vec![7]), None] {
+        let mut rig = Rig::with_snapshots();
+        rig.call(A, schedule(ROOT, 2, Requester::ROOT)).unwrap();
+        rig.pass(INTERVAL * 2 + INTERVAL / 4);
+        let before = rig.snapshot_names(ROOT);
+        rig.down_chains = down_chains;
+        rig.pass(INTERVAL * 6);
+        assert_eq!(rig.snapshot_names(ROOT).len(), 5);
+        rig.fail_over_and_rejoin();
+        rig.pass(INTERVAL);
+        assert_eq!(rig.snapshot_names(ROOT)[..2], before);
+        rig.down_chains = Some(Vec::new());
+        rig.pass(INTERVAL);
+        assert_eq!(rig.snapshot_names(ROOT).len(), 2);
+    }
+}
+
+#[test]
+fn a_schedule_keeps_the_snapshots_from_before_a_second_loss() {
+    let mut rig = Rig::with_snapshots();
+    let owned = rig.make_owned(B, "file");
+    rig.call(B, commit(&owned, 10, AfterCommit::Keep)).unwrap();
+    let tree = rig.make(ROOT, "tree", Kind::Directory);
+    rig.call(A, schedule(tree, 1, Requester::ROOT)).unwrap();
+    rig.pass(INTERVAL / 4);
+    let (mut abandoned, mut needed) = (Vec::new(), Vec::new());
+    for chain in [998, 999] {
+        needed.extend(rig.snapshot_names(tree).pop());
+        rig.down_chains = Some(vec![chain]);
+        rig.pass(INTERVAL * 3);
+        abandoned.push(catena_types::ChainId(chain));
+        rig.volume.learn_abandoned_chains(abandoned.clone());
+        rig.down_chains = Some(Vec::new());
+        rig.pass(INTERVAL * 3);
+    }
+    let names = rig.snapshot_names(tree);
+    assert!(needed.iter().all(|it| names.contains(it)), "{names:?} lacks one of {needed:?}");
+    rig.pass(INTERVAL * 3);
+    assert_eq!(rig.snapshot_names(tree).len(), names.len());
+}
+
+#[test]
 fn a_schedule_deletes_nothing_during_a_restore() {
     let mut rig = Rig::with_snapshots();
     rig.call(A, schedule(ROOT, 1, Requester::ROOT)).unwrap();
