@@ -1,6 +1,7 @@
 """A snapshot that cannot give a file back neither passes for complete nor displaces one that can."""
 
-from harness import Lab, attempt, eventually, expect, known_issue, read_file, wait_until, write_file
+import pytest
+from harness import Lab, attempt, eventually, expect, in_thread, known_issue, read_file, wait_until, write_file
 from test_chains_that_are_down import ONE_COPY, up_with_witnesses
 from test_incomplete_snapshots import omissions
 from test_lost_locks import is_eio
@@ -38,3 +39,25 @@ def test_a_snapshot_in_which_a_file_is_in_doubt_does_not_pass_for_complete(lab: 
     wait_until(lambda: is_eio(attempt(read_file, tree / "table")), "the file is in doubt")
     created = lab.catena("snapshot", "create", tree, "first", check=False)
     expect(created.status != 0, f"the command gives {created}")
+
+
+@pytest.mark.parametrize("waiting", ["in the change", "in the walk"])
+def test_a_deletion_that_waited_through_a_restore_leaves_the_only_snapshot(lab: Lab, waiting: str) -> None:
+    lab.up()
+    backup, store = lab.scratch / "backup", lab.flag("meta-0", "--store")
+    # A host must ask meta about a name that it has never looked up.
+    (tree := lab.path(1 if waiting == "in the walk" else 0, "tree")).mkdir()
+    write_file(tree / "table", b"rows")
+    lab.catena("snapshot", "create", tree, "old")
+    lab.admin("backup", "--to", backup)
+    lab.catena("snapshot", "create", tree, "new")
+    assert set(omissions(lab, tree)) == {"old", "new"}
+    lab.kill("meta-0")
+    deletion = in_thread(lambda: lab.catena("snapshot", "delete", lab.path(0, "tree"), "old", check=False))
+    lab.admin("restore volume", "--from", backup, "--store", store, "--replace")
+    lab.do("start", "meta-0")
+    outcome = deletion.result(60)
+    expect(set(omissions(lab, tree)) == {"old"}, f"the deletion gives {outcome}")
+    expect(outcome.status != 0, "the deletion reports no error")
+    lab.catena("snapshot", "delete", lab.path(0, "tree"), "old")
+    assert not omissions(lab, tree)

@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd};
 
 use catena_client::{Omission, Schedule, ScheduleInfo, SnapshotInfo};
-use catena_types::InodeId;
+use catena_types::{InodeId, Moment};
 use catena_wire::encoding;
 use catena_wire::meta::Name;
 use rustix::fs::{XattrFlags, fsetxattr};
@@ -34,6 +34,9 @@ pub(crate) enum Request {
     Change {
         permit: u64,
         change: Change,
+        /// How long ago the program began its call, whose walk may have waited. A container may have a clock of its own.
+        #[serde(default)]
+        age_ms: u64,
     },
     ListSchedules,
     /// The first few of a snapshot's incomplete files, after `skipped` of them.
@@ -75,18 +78,19 @@ pub(crate) enum Reply {
 
 /// Takes a snapshot of an open directory's tree.
 pub fn create(directory: impl AsFd, name: &[u8]) -> io::Result<()> {
-    change(&directory, &directory, Change::Create { name: name.to_vec() })
+    change(&directory, &directory, Change::Create { name: name.to_vec() }, Moment::now())
 }
 
-/// Deletes one of an open directory's snapshots.
-pub fn delete(directory: impl AsFd, name: &[u8]) -> io::Result<()> {
-    change(&directory, &directory, Change::Delete { name: name.to_vec() })
+/// Deletes one of an open directory's snapshots. Fails if the volume has been restored from a backup since the caller `began`,
+/// because the snapshot that was to replace this one may be gone. Take that time before opening the directory.
+pub fn delete(directory: impl AsFd, name: &[u8], began: Moment) -> io::Result<()> {
+    change(&directory, &directory, Change::Delete { name: name.to_vec() }, began)
 }
 
 /// Makes a new file in `directory` that shares the data of `source`, a file in a snapshot, and has its times and extended
 /// attributes. The caller must own the directory or be root, and becomes the new file's owner.
 pub fn restore_file(source: impl AsFd, directory: impl AsFd, name: &[u8]) -> io::Result<()> {
-    change(directory, source, Change::RestoreFile { name: name.to_vec() })
+    change(directory, source, Change::RestoreFile { name: name.to_vec() }, Moment::now())
 }
 
 /// An open directory's snapshots, oldest first.
@@ -116,7 +120,7 @@ pub fn omissions(directory: impl AsFd, name: &[u8]) -> io::Result<Vec<Omission>>
 
 /// Adds or changes an open directory's schedule for one interval, or removes it if it keeps no snapshots.
 pub fn set_schedule(directory: impl AsFd, schedule: Schedule) -> io::Result<()> {
-    change(&directory, &directory, Change::SetSchedule(schedule))
+    change(&directory, &directory, Change::SetSchedule(schedule), Moment::now())
 }
 
 /// An open directory's schedules, shortest interval first.
@@ -127,11 +131,12 @@ pub fn schedules(directory: impl AsFd) -> io::Result<Vec<ScheduleInfo>> {
     }
 }
 
-fn change(directory: impl AsFd, subject: impl AsFd, change: Change) -> io::Result<()> {
+fn change(directory: impl AsFd, subject: impl AsFd, change: Change, began: Moment) -> io::Result<()> {
     for attempt in 0..PERMIT_ATTEMPTS {
         let permit = RandomState::new().hash_one(attempt);
         fsetxattr(&directory, PERMIT_XATTR, &permit.to_le_bytes(), XattrFlags::empty()).map_err(explain)?;
-        match call(&subject, &Request::Change { permit, change: change.clone() })? {
+        let age_ms = (Moment::now() - began).as_millis() as u64 + 1;
+        match call(&subject, &Request::Change { permit, change: change.clone(), age_ms })? {
             Reply::Done => return Ok(()),
             Reply::UnknownPermit => {}
             _ => return Err(unexpected_reply()),

@@ -67,7 +67,8 @@ pub fn run(command: &Command) -> Result<ExitCode> {
     match command {
         Command::Create(named) => return create(named),
         Command::Delete(named) => {
-            named.apply("delete", "Deleted", |it, name| snapshots::delete(it, name)).map(drop)
+            let began = catena_types::Moment::now();
+            named.apply("delete", "Deleted", |it, name| snapshots::delete(it, name, began)).map(drop)
         }
         Command::List { path, output } => list(path, *output),
         Command::Restore(options) => return restore::run(options),
@@ -82,7 +83,7 @@ impl Named {
         &self,
         verb: &str,
         done: &str,
-        change: fn(BorrowedFd, &[u8]) -> std::io::Result<()>,
+        change: impl FnOnce(BorrowedFd, &[u8]) -> std::io::Result<()>,
     ) -> Result<OwnedFd> {
         let (path, name) = (show(&self.path), show(Path::new(&self.name)));
         let directory = open_directory(&self.path)

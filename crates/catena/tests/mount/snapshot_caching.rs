@@ -57,7 +57,7 @@ fn a_snapshot_is_served_by_the_kernel_and_its_name_can_be_used_again() {
     let mut byte = [0];
     assert_eq!((large.read_at(&mut byte, 0).unwrap(), byte), (1, [1]));
 
-    snapshots::delete(&directory, b"s").unwrap();
+    snapshots::delete(&directory, b"s", catena_types::Moment::now()).unwrap();
     snapshots::create(&directory, b"s").unwrap();
     assert_eq!(fs::read(root.join("small")).unwrap(), [2; 100]);
     assert_eq!(fs::read_dir(&root).unwrap().count(), 4);
@@ -82,7 +82,7 @@ fn a_read_of_a_deleted_snapshot_is_whole_or_an_error_and_never_short() {
     let (file, mut bytes) = (File::open(here.join(".snapshots/s/file")).unwrap(), vec![0; SIZE]);
     assert_eq!(file.read_at(&mut bytes, 0).unwrap(), SIZE);
     fs::remove_file(there.join("file")).unwrap();
-    snapshots::delete(&directory, b"s").unwrap();
+    snapshots::delete(&directory, b"s", catena_types::Moment::now()).unwrap();
     // The crash empties the mount's cache, and the kernel is left with the file's first pages at most.
     lab.crash(Kind::Mount.node(0)).unwrap();
     eventually(|| {

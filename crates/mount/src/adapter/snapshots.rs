@@ -1,8 +1,10 @@
 //! Serves the [requests about snapshots](crate::snapshots), as the calling user.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use catena_client::{Creator, InodeId, Omission, Requester};
+use catena_client::{Creator, InodeId, Omission, Requester, Walk};
+use catena_types::Moment;
 use parking_lot::Mutex;
 use rustix::io::{Errno, Result};
 use zerocopy::IntoBytes;
@@ -27,6 +29,7 @@ struct Permit {
     uid: u32,
     number: u64,
     directory: InodeId,
+    granted: Moment,
 }
 
 impl Permits {
@@ -37,15 +40,20 @@ impl Permits {
         if permits.len() == MAX_PERMITS {
             permits.pop_front();
         }
-        permits.push_back(Permit { uid: header.uid, number, directory: InodeId(header.node) });
+        permits.push_back(Permit {
+            uid: header.uid,
+            number,
+            directory: InodeId(header.node),
+            granted: Moment::now(),
+        });
         Ok(())
     }
 
-    /// Uses a permit up, and returns its directory.
-    fn take(&self, uid: u32, number: u64) -> Option<InodeId> {
+    /// Uses a permit up.
+    fn take(&self, uid: u32, number: u64) -> Option<Permit> {
         let mut permits = self.0.lock();
         let position = permits.iter().rposition(|permit| (permit.uid, permit.number) == (uid, number))?;
-        permits.remove(position).map(|permit| permit.directory)
+        permits.remove(position)
     }
 }
 
@@ -79,8 +87,13 @@ impl Adapter {
                 };
                 Ok(Reply::Omissions(all.into_iter().skip(skipped).take_while(fits).collect()))
             }
-            Request::Change { permit, change } => match self.permits.take(header.uid, permit) {
-                Some(directory) => self.change_snapshots(header, directory, change).map(|()| Reply::Done),
+            Request::Change { permit, change, age_ms } => match self.permits.take(header.uid, permit) {
+                Some(Permit { directory, granted, .. }) => {
+                    // Counted from the permit, since this request may have waited in the kernel.
+                    let began = Moment(granted.0.saturating_sub(Duration::from_millis(age_ms)));
+                    let serve = || self.change_snapshots(header, directory, change);
+                    Walk { began, steps: Vec::new() }.guard(serve).map(|()| Reply::Done)
+                }
                 None => Ok(Reply::UnknownPermit),
             },
         }
