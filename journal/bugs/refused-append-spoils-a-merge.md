@@ -1,6 +1,6 @@
 # An append that a quota refuses makes a merge lose a synced write
 
-**Status:** open. **Kind:** lost data. **Area:** drives and chains.
+**Status:** fixed. **Kind:** lost data. **Area:** drives and chains.
 
 **How it showed.** Two drives had lost a write, and the third was away. An append to the file gave `EDQUOT`. After `catena lost-writes --merge` the file had its old bytes. Without the append it had the new ones.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `attempt_as_owner` and `zero_range` ask for the trim of a dirty tail before they ask for quota. The trim gives the old bytes the newest version.
 
-**Fix to try.** Ask for the quota first, in both places.
+**Fix.** Both ask for the quota and the room first, and a write also checks its layout first. Meta's own paths, for shared appends and for `truncate`, already did.
 
-**Test.** None yet: it has been shown only by a script. It needs drives that lose writes, and a full quota.
+**Cost.** One more request to meta when a file with a dirty tail grows, because the trim ends the ownership and its grant. If another writer takes the last of the quota between the two requests, the write is still refused after its trim.
+
+**Test.** `test_growth_that_the_quota_refuses_does_not_make_the_merge_keep_old_bytes` in `testing/regressions/test_deferred_trims.py`.

@@ -1,11 +1,14 @@
 """While a drive with newer copies is away, only a program's write makes a chunk win the merge."""
 
+import ctypes
+import errno
 import os
 import signal
 import time
 from pathlib import Path
 
 from harness import CHUNK, Lab, attempt, eventually, expect, read_file, summary, wait_until, write_file
+from harness.files import checked
 from harness.older_copies import (
     OTHERS,
     bring_back_diverged,
@@ -18,6 +21,7 @@ from harness.older_copies import (
 )
 
 OLD, NEW = b"A" * 3000, b"N" * 3000
+FALLOC_FL_ZERO_RANGE = 0x10
 
 
 def append(path: Path, data: bytes) -> None:
@@ -42,7 +46,8 @@ def merge_until(lab: Lab, wanted: dict[str, bytes]) -> None:
     expect(eventually(lambda: not wrong_files(), 60), f"every drive is back, but {wrong_files()}")
 
 
-def test_a_read_after_a_power_cut_does_not_make_the_merge_keep_old_bytes(lab: Lab) -> None:
+def lose_an_overwrite_in_a_power_cut(lab: Lab) -> None:
+    """The writer of `state` dies. Two drives forget its last write and are trusted, and the third stays away."""
     lab.up(mounts=3, cache_mib=0)
     forgetful = ["storage-0", "storage-1"]
     write_file(lab.path(1, "state"), OLD)
@@ -67,6 +72,26 @@ def test_a_read_after_a_power_cut_does_not_make_the_merge_keep_old_bytes(lab: La
     found = attempt(read_file, lab.path(1, "state"), seconds=60)
     assert found == OLD or is_io_error(found)
     write_beside(lab, "state", mount=1)
+
+
+def test_a_read_after_a_power_cut_does_not_make_the_merge_keep_old_bytes(lab: Lab) -> None:
+    lose_an_overwrite_in_a_power_cut(lab)
+    bring_back_diverged(lab, "state", "storage-2")
+    merge_until(lab, {"state": NEW})
+
+
+def test_growth_that_the_quota_refuses_does_not_make_the_merge_keep_old_bytes(lab: Lab) -> None:
+    lose_an_overwrite_in_a_power_cut(lab)
+    lab.admin("quota", "--volume", 0, "--bytes", 1000)
+    file, libc = os.open(lab.path(1, "state"), os.O_WRONLY), ctypes.CDLL(None, use_errno=True)
+    end, length = ctypes.c_long(len(OLD)), ctypes.c_long(CHUNK // 2)
+    refusals = [
+        attempt(append, lab.path(1, "state"), bytes(length.value)),
+        attempt(lambda: checked(libc.fallocate(file, FALLOC_FL_ZERO_RANGE, end, length))),
+        attempt(os.posix_fallocate, file, 0, CHUNK),
+        attempt(os.ftruncate, file, CHUNK),
+    ]
+    assert all(isinstance(it, OSError) and it.errno in (errno.EDQUOT, errno.EIO) for it in refusals), refusals
     bring_back_diverged(lab, "state", "storage-2")
     merge_until(lab, {"state": NEW})
 

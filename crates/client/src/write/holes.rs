@@ -165,10 +165,11 @@ impl Core {
             state.frozen.check_not_lost(&range)?;
             let size = state.attributes.size.max(min_size);
             let to_grow = || state.missing_quota(&(size..size)).filter(|_| size > state.attributes.size);
-            if state.would_expose_dirty_tail(size) {
-                self.ask_for_trim(inode, &mut state, &mut has_asked_for_trim)?;
-            } else if let Some(missing) = state.missing_quota_to_punch(&range, size).or_else(to_grow) {
+            // The quota comes first, since a trim makes its chunk win a later merge.
+            if let Some(missing) = state.missing_quota_to_punch(&range, size).or_else(to_grow) {
                 self.ask_for_quota(inode, &mut state, missing)?;
+            } else if state.would_expose_dirty_tail(size) {
+                self.ask_for_trim(inode, &mut state, &mut has_asked_for_trim)?;
             } else if keeper.is_some() && state.is_too_late_to_keep_lease() {
                 inode.wait_while(&mut state, State::is_too_late_to_keep_lease)?;
             } else {

@@ -483,7 +483,12 @@ impl Core {
         let offset = write.position.offset().unwrap_or(state.attributes.size);
         let range = range_of(offset, write.bytes.len() as u64)?;
         if state.would_expose_dirty_tail(range.end) {
-            return self.ask_for_trim(inode, state, &mut write.has_asked_for_trim).map(|()| None);
+            // A trim makes its chunk win a later merge, so a write that will be refused must not cause one.
+            state.check_layout_has_room(&range)?;
+            return match state.missing_quota(&range) {
+                Some(missing) => self.ask_for_quota(inode, state, missing).map(|()| None),
+                None => self.ask_for_trim(inode, state, &mut write.has_asked_for_trim).map(|()| None),
+            };
         }
         let (unsynced, is_append) = (write.unsynced(state), write.is_append(state));
         if !state.may_buffer(unsynced) {
