@@ -7,8 +7,19 @@ import signal
 import time
 from pathlib import Path
 
-from harness import CHUNK, Lab, attempt, eventually, expect, read_file, summary, wait_until, write_file
-from harness.files import checked
+from harness import (
+    CHUNK,
+    Lab,
+    attempt,
+    checked,
+    eventually,
+    expect,
+    libc,
+    read_file,
+    summary,
+    wait_until,
+    write_file,
+)
 from harness.older_copies import (
     OTHERS,
     bring_back_diverged,
@@ -47,7 +58,7 @@ def merge_until(lab: Lab, wanted: dict[str, bytes]) -> None:
 
 
 def lose_an_overwrite_in_a_power_cut(lab: Lab) -> None:
-    """The writer of `state` dies. Two drives forget its last write and are trusted, and the third stays away."""
+    """A writer dies. Two drives forget its last write and are trusted, and the third stays away."""
     lab.up(mounts=3, cache_mib=0)
     forgetful = ["storage-0", "storage-1"]
     write_file(lab.path(1, "state"), OLD)
@@ -83,7 +94,7 @@ def test_a_read_after_a_power_cut_does_not_make_the_merge_keep_old_bytes(lab: La
 def test_growth_that_the_quota_refuses_does_not_make_the_merge_keep_old_bytes(lab: Lab) -> None:
     lose_an_overwrite_in_a_power_cut(lab)
     lab.admin("quota", "--volume", 0, "--bytes", 1000)
-    file, libc = os.open(lab.path(1, "state"), os.O_WRONLY), ctypes.CDLL(None, use_errno=True)
+    file = os.open(lab.path(1, "state"), os.O_WRONLY)
     end, length = ctypes.c_long(len(OLD)), ctypes.c_long(CHUNK // 2)
     refusals = [
         attempt(append, lab.path(1, "state"), bytes(length.value)),

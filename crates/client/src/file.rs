@@ -3,15 +3,18 @@
 //! Opening a file needs no call to meta if this client has a hold on it. The hold keeps the file alive, whoever unlinks
 //! it.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
+use catena_os::Mutex;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{self, AfterCommit, Kind, NewInode, Operation, Reply, Serial, VolumeId, Want};
 use rustix::io::Errno;
 
 use crate::client::Core;
 use crate::handle::table::OpenFile;
+use crate::handover::for_each_in_parallel;
 use crate::inode::{Guard, Inode, State};
 use crate::locks::PendingUnlocks;
 use crate::write::{Owner, unsynced_by};
@@ -108,18 +111,21 @@ impl Client {
     /// Makes all of this client's writes and mapped stores durable. Fails for as long as a file has dropped writes that no sync of that
     /// file has reported.
     pub fn sync_all(&self) -> Result<()> {
-        let (core, doubt) = (&self.core, OnceLock::new());
+        let core = &self.core;
         core.drop_pages_of(|state| state.needs_drop_to_sync())?;
+        // As at a `close`, a handle vouches for its writes even after another host has recalled the lease.
+        let writers = core.handles.all().into_iter().filter(|file| file.may_have_written.load(Relaxed));
+        let written =
+            Mutex::new(BTreeMap::from_iter(writers.map(|file| (file.inode.id, file.inode.clone()))));
         core.for_each_written(|inode| {
             let state = &mut inode.state.lock();
-            let is_written = state.mode.epoch().is_some();
-            core.committing(inode, state, Core::sync)?;
-            if is_written && let Err(error) = core.check_not_in_doubt(inode, state) {
-                doubt.get_or_init(|| error);
+            if state.mode.epoch().is_some() {
+                written.lock().insert(inode.id, inode.clone());
             }
-            Ok(())
+            core.committing(inode, state, Core::sync)
         })?;
-        doubt.into_inner().map_or(Ok(()), Err)?;
+        let written = Vec::from_iter(written.into_inner().into_values());
+        for_each_in_parallel(&written, |inode| core.check_not_in_doubt(inode, &mut inode.state.lock()))?;
         core.check_no_error_to_report()
     }
 

@@ -44,9 +44,7 @@ impl Client {
 impl Core {
     /// Runs `work` on every inode that may have unsynced writes, on several threads.
     pub fn for_each_written(&self, work: impl Fn(&Arc<Inode>) -> Result<()> + Sync) -> Result<()> {
-        let inodes = self.inodes.watched();
-        let groups = Vec::from_iter(inodes.chunks(inodes.len().div_ceil(FLUSH_THREADS).max(1)));
-        in_parallel(&groups, |group| group.iter().try_for_each(&work)).into_iter().collect()
+        for_each_in_parallel(&self.inodes.watched(), work)
     }
 
     /// A write lease that is given back spares the file the fence that a takeover would need.
@@ -67,4 +65,13 @@ impl Core {
         inode.session.release(release.filter(|_| is_sharing).as_slice());
         Ok(())
     }
+}
+
+/// For work that may wait for the cluster. Returns one of the errors, if there is any.
+pub fn for_each_in_parallel(
+    inodes: &[Arc<Inode>],
+    work: impl Fn(&Arc<Inode>) -> Result<()> + Sync,
+) -> Result<()> {
+    let groups = Vec::from_iter(inodes.chunks(inodes.len().div_ceil(FLUSH_THREADS).max(1)));
+    in_parallel(&groups, |group| group.iter().try_for_each(&work)).into_iter().collect()
 }
