@@ -59,7 +59,8 @@ def test_a_backup_keeps_a_chunk_that_has_since_left_a_full_chain(lab: Lab) -> No
     file = begin_chunk(lab, "--etcd")
     back_up(lab)
     finish_chunk_on_a_full_chain(lab, file, "storage-0")
-    expect_whole_backup(lab)
+    # Its writer had not finished at the backup.
+    expect_whole_backup(lab, listed=["/file"])
 
 
 def test_the_previous_releases_backup_outlasts_a_write_to_a_full_chain(lab: Lab) -> None:
@@ -67,10 +68,11 @@ def test_the_previous_releases_backup_outlasts_a_write_to_a_full_chain(lab: Lab)
     file = begin_chunk(lab, "--etcd", mounts_binary=str(new))
     back_up(lab)
     finish_chunk_on_a_full_chain(lab, file, "storage-0")
-    expect_whole_backup(lab)
+    expect_whole_backup(lab, listed=[])
 
 
-def expect_whole_backup(lab: Lab) -> None:
+def expect_whole_backup(lab: Lab, listed: list[str]) -> None:
     damaged = restore(lab)
     found = attempt(read_file, lab.path(1, "file"))
-    expect(not damaged and found == FIRST, f"the restore lists {damaged}, and the file has {summary(found)}")
+    expect(damaged == listed, f"the restore lists {damaged}")
+    expect(found == FIRST, f"the file has {summary(found)}")

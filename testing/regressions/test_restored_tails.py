@@ -2,21 +2,31 @@
 
 import os
 
-from harness import MIB, Lab, attempt, expect, in_thread, known_issue
-from test_restores import back_up, restore
+from harness import CHUNK, MIB, Lab, attempt, expect, read_file, write_file
+from harness.older_copies import is_io_error
+from test_lasting_losses import restore, sync
+from test_restores import back_up
 
 
-@known_issue("restore-vouches-for-a-half-written-file")
 def test_a_file_that_its_writer_finished_after_the_backup_does_not_sync_cleanly_while_short(lab: Lab) -> None:
-    lab.up("--etcd")
-    here, there = lab.paths("checkpoint")
-    os.write(file := os.open(here, os.O_WRONLY | os.O_CREAT), b"a" * MIB)
-    os.fsync(file)
+    lab.up()
+    # The bytes at the backup and after it.
+    writes = {"chunks": (MIB, 5 * MIB), "bytes": (MIB, 10), "boundary": (CHUNK, 10), "idle": (MIB, 0)}
+    files = {name: os.open(lab.path(0, name), os.O_WRONLY | os.O_CREAT) for name in writes}
+    for name, file in files.items():
+        os.write(file, b"a" * writes[name][0])
+        os.fsync(file)
+    write_file(closed := lab.path(1, "closed"), b"line")
+    assert read_file(lab.path(0, "closed")) == b"line"
     back_up(lab)
-    os.write(file, b"a" * 5 * MIB)
-    os.fsync(file)
-    os.close(file)
-    restore(lab)
-    theirs = in_thread(os.open, there, os.O_RDONLY).result()
-    outcome, size = attempt(os.fsync, theirs), os.fstat(theirs).st_size
-    expect(isinstance(outcome, OSError) or size == 6 * MIB, f"a sync of {size} bytes gives {outcome!r}")
+    for name, file in files.items():
+        os.write(file, b"a" * writes[name][1])
+        os.close(file)
+    write_file(closed, b"more", 4)
+    listed = restore(lab)
+    failing = {it for it in [*writes, "closed"] if is_io_error(attempt(sync, lab.path(1, it), seconds=60))}
+    expect(failing == {"chunks", "bytes", "boundary"}, f"syncs fail for {failing}")
+    expect(sorted(listed) == sorted(f"/{name}" for name in failing), f"the restore lists {listed}")
+    for name in failing:
+        assert read_file(lab.path(1, name)) == b"a" * writes[name][0]
+        sync(lab.path(1, name))

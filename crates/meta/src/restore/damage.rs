@@ -4,6 +4,7 @@
 //! - A chunk that has been cut short lacks some bytes. The file's record lists those as lost.
 //! - A dense file's chunk that was short before the backup counts as missing, since a returning drive may yet fill it.
 //! - A chunk that has been overwritten is in doubt.
+//! - A file that was being written, and whose writer went on, is *unfinished*. It has dropped writes, as if that writer had died.
 //!
 //! Each chunk says when it was last [changed in place](InPlaceChange), so none of this is a guess.
 
@@ -26,6 +27,8 @@ pub struct BackupTime {
     latest: Epoch,
     /// The write epochs that were in progress.
     open: BTreeMap<InodeId, Epoch>,
+    /// The files among those that a host was still writing.
+    written: BTreeSet<InodeId>,
     /// Storage servers that record no changes in place may have run since.
     pub predates_records: bool,
 }
@@ -44,7 +47,24 @@ impl BackupTime {
     /// `tree` is as the backup has it, and `latest` is the last epoch that was used before the backup began.
     pub fn of(tree: &Tree, latest: Epoch) -> Self {
         let open = tree.write_epochs.iter().map(|(&inode, it)| (inode, it.epoch)).collect();
-        Self { latest, open, predates_records: !tree.format_level.allows(Feature::Doubts) }
+        let written = tree.write_epochs.keys().copied().filter(|&it| tree.is_being_written(it)).collect();
+        Self { latest, open, written, predates_records: !tree.format_level.allows(Feature::Doubts) }
+    }
+
+    /// Whether the chunk has bytes that its file lacks, although that file was being written at the backup.
+    pub fn shows_unfinished(&self, tree: &Tree, copy: &ChunkCopy) -> bool {
+        let ChunkId { inode, generation, index } = copy.chunk;
+        if !self.written.contains(&inode) || copy.chunk.is_fence() {
+            return false;
+        }
+        let Some(file) = tree.inodes.get(&inode) else { return false };
+        if file.layout.place(index).is_some_and(|place| place.generation == generation) {
+            // A frozen chunk keeps what a truncation has cut off.
+            generation >= tree.frozen_below(inode)
+                && copy.length > FilePart::of(file.record.size, index, false).length
+        } else {
+            generation >= self.open[&inode].0 && copy.length > 0
+        }
     }
 
     /// For a chunk that the tree names. `change` is its last change in place.

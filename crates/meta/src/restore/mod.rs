@@ -14,13 +14,14 @@
 pub(crate) mod damage;
 mod survey;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use catena_chunk_client::ChunkClient;
 use catena_store::{Batch, Leader, Store};
 use catena_types::heartbeat::Lineage;
-use catena_types::{Epoch, Era, Feature, FormatLevel};
+use catena_types::{Epoch, Era, Feature, FormatLevel, InodeId};
 use catena_wire::manager::{ANNOUNCE_INTERVAL, Admin, Request, Response};
 use catena_wire::meta::{BackupPage, Kind, Name, Serial, Unsynced, VolumeId};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -53,7 +54,7 @@ pub struct Image {
 pub struct Restored {
     /// The number of inodes of every kind.
     pub files: u64,
-    /// The paths of the files that have lost bytes since the backup, or have been overwritten.
+    /// The paths of the files that have lost bytes since the backup, have been overwritten, or were unfinished.
     pub damaged: Vec<Name>,
 }
 
@@ -237,16 +238,20 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
 
 /// The writes that hosts had not synced at the backup are lost, as if those hosts had died.
 fn record_unsynced_as_dropped(tree: &mut Tree, era: Era) {
-    if !tree.format_level.allows(Feature::StoredSyncStates) {
-        return;
-    }
     let owned = tree.writers.iter().map(|&(inode, _)| inode).filter(|inode| {
         tree.write_epochs[inode].owned
             && tree.sync_states.get(inode).copied().unwrap_or_default().unsynced > Unsynced::Nothing
     });
     let shared = tree.range_leases.keys().map(|key| key.0).chain(tree.early_appends.keys().map(|key| key.0));
-    for inode in Vec::from_iter(owned.chain(shared)) {
-        tree.sync_states.entry(inode).or_default().dropped = Some(Serial(era.first_epoch().0));
+    let files = owned.chain(shared).collect();
+    record_dropped(tree, era, files);
+}
+
+fn record_dropped(tree: &mut Tree, era: Era, files: BTreeSet<InodeId>) {
+    if tree.format_level.allows(Feature::StoredSyncStates) {
+        for inode in files {
+            tree.sync_states.entry(inode).or_default().dropped = Some(Serial(era.first_epoch().0));
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use catena_chunk_client::{ChunkClient, Deadline, Error};
-use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, Era, InPlaceChange};
+use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, Era, InPlaceChange, InodeId};
 use catena_wire::manager::{Admin, MAX_CHAINS_ASKED, Request, Response};
 use catena_wire::meta::{Name, VolumeId};
 use catena_wire::storage::ChunkCopy;
@@ -38,7 +38,8 @@ fn on_every_chain<T: Send>(
     tokio::task::block_in_place(run).context("every chain must serve, or be abandoned: see 'catena status'")
 }
 
-/// Returns the paths of the files, live or in snapshots, that have lost bytes or may have. Those now read as an error.
+/// Returns the paths of the files, live or in snapshots, that have lost bytes or may have. Those now read as an error,
+/// but for the unfinished ones, whose next sync fails.
 pub async fn record_damage(
     tree: &mut Tree,
     (backup, era): (&BackupTime, Era),
@@ -50,7 +51,7 @@ pub async fn record_damage(
     contents.add_sizes(tree);
     let survey =
         Survey { tree, volume: guard.volume, backup, chunks, expected: Expected::of(tree), contents };
-    let Found { mut changed, in_doubt, short } = survey
+    let Found { mut changed, in_doubt, short, unfinished } = survey
         .search_all()
         .context("the volume's old store is refused from now on, so repeat the restore")?;
 
@@ -60,7 +61,11 @@ pub async fn record_damage(
     damaged.extend(changed.iter().map(|it| it.chunk));
     damaged.extend(in_doubt);
     damaged.extend(tree.chunks_with_lost_bytes().into_iter().map(|(_, chunk)| chunk));
-    let paths = tree.paths_naming(&damaged).map(|(path, _)| path).collect();
+    let mut paths = Vec::from_iter(tree.paths_naming(&damaged).map(|(path, _)| path));
+    let listed = BTreeSet::from_iter(paths.iter().cloned());
+    let unlisted = tree.find_below(guard.volume.root(), &unfinished).into_values();
+    paths.extend(unlisted.filter(|path| !listed.contains(path)));
+    super::record_dropped(tree, era, unfinished);
     let chains = BTreeSet::from_iter(changed.iter().filter(|it| it.is_overwritten).map(|it| it.chain));
     for chains in Vec::from_iter(chains).chunks(MAX_CHAINS_ASKED) {
         let order = Request::Admin(Admin::AnnounceDoubts(versions(guard, chains).await?));
@@ -125,22 +130,26 @@ struct Found {
     in_doubt: Vec<ChunkId>,
     /// The chunks that lack some of a dense file's bytes, whenever they lost them.
     short: Vec<(ChainId, ChunkCopy)>,
+    unfinished: BTreeSet<InodeId>,
 }
 
 impl Survey<'_> {
     fn search_all(&self) -> Result<Found> {
         let mut all = Found::default();
-        for Found { changed, in_doubt, short } in on_every_chain(self.chunks, |chain| self.search(chain))? {
+        for Found { changed, in_doubt, short, unfinished } in
+            on_every_chain(self.chunks, |chain| self.search(chain))?
+        {
             all.changed.extend(changed);
             all.in_doubt.extend(in_doubt);
             all.short.extend(short);
+            all.unfinished.extend(unfinished);
         }
         Ok(all)
     }
 
     /// Notes the chain's chunks as seen, and returns those that are damaged.
     fn search(&self, chain: ChainId) -> Result<Found, Error> {
-        let (mut in_doubt, mut short) = (Vec::new(), Vec::new());
+        let (mut in_doubt, mut short, mut unfinished) = (Vec::new(), Vec::new(), BTreeSet::new());
         let mut after = Some(ChunkId { inode: self.volume.root(), ..ChunkId::default() });
         let (mut unrecorded, mut changed) = (Vec::<ChunkCopy>::new(), Vec::new());
         let damage = |copy: &ChunkCopy, change| self.backup.damage(self.tree, chain, copy, change);
@@ -153,6 +162,7 @@ impl Survey<'_> {
                 if unrecorded.first().is_some_and(|first| first.chunk.inode != copy.chunk.inode) {
                     unrecorded.clear();
                 }
+                unfinished.extend(self.backup.shows_unfinished(self.tree, &copy).then_some(copy.chunk.inode));
                 if self.expected.see(chain, copy.chunk) {
                     if self.tree.verdict(chain, copy.chunk).doubts(copy.version.chain, copy.length) {
                         in_doubt.push(copy.chunk);
@@ -173,6 +183,6 @@ impl Survey<'_> {
                 }
             }
         }
-        Ok(Found { changed, in_doubt, short })
+        Ok(Found { changed, in_doubt, short, unfinished })
     }
 }

@@ -28,7 +28,7 @@ pub type SyncsBelow = BTreeMap<(ClientId, u64, InodeId), Vec<InodeId>>;
 
 impl Tree {
     /// Those of `wanted` that lie below a directory, each with a path. Files do not know their parents, so this walks the tree.
-    pub(super) fn find_below(&self, top: InodeId, wanted: &BTreeSet<InodeId>) -> BTreeMap<InodeId, Name> {
+    pub(crate) fn find_below(&self, top: InodeId, wanted: &BTreeSet<InodeId>) -> BTreeMap<InodeId, Name> {
         let (mut found, mut links) = (BTreeMap::new(), self.links_below(top));
         while found.len() < wanted.len()
             && let Some((directory, link)) = links.find(|(_, link)| wanted.contains(&link.inode))
