@@ -57,7 +57,7 @@ def test_the_bytes_that_a_truncation_left_are_restored_and_the_rest_give_an_erro
     found = attempt(read_file, there, 0, left)
     expect(found == data[:left], f"the bytes that survived read {summary(found)}")
     expect(isinstance(attempt(write_file, here, b"x", left), OSError), "a write to lost bytes succeeds")
-    lab.catena("snapshot", "create", here.parent, "damaged")
+    assert lab.catena("snapshot", "create", here.parent, "damaged", check=False).status == 6
     log = os.open(here, os.O_WRONLY | os.O_APPEND)
     os.write(log, b"appended")
     expect(isinstance(attempt(os.fsync, log), OSError), "a sync vouches for the damaged file")

@@ -1,7 +1,9 @@
 """A snapshot that cannot give a file back neither passes for complete nor displaces one that can."""
 
+import os
+
 import pytest
-from harness import Lab, attempt, eventually, expect, in_thread, known_issue, read_file, wait_until, write_file
+from harness import Lab, attempt, eventually, expect, in_thread, read_file, wait_until, write_file
 from test_chains_that_are_down import ONE_COPY, up_with_witnesses
 from test_incomplete_snapshots import omissions
 from test_lost_locks import is_eio
@@ -24,13 +26,15 @@ def test_a_schedule_keeps_its_snapshots_while_the_files_new_versions_are_on_dead
     expect(not eventually(lambda: oldest not in omissions(lab, tree), 55), "the oldest snapshot is deleted")
 
 
-@known_issue("snapshot-of-a-file-in-doubt-counts-as-complete")
 def test_a_snapshot_in_which_a_file_is_in_doubt_does_not_pass_for_complete(lab: Lab) -> None:
     lab.up(mounts=1)
     tree, backup, store = lab.path(0, "tree"), lab.scratch / "backup", lab.flag("meta-0", "--store")
     tree.mkdir()
-    write_file(tree / "table", b"in the backup")
+    for name in "table", "cut", "intact":
+        write_file(tree / name, b"in the backup")
     lab.admin("backup", "--to", backup)
+    for size in 2, 3:
+        os.truncate(tree / "cut", size)
     write_file(tree / "table", b"overwritten", 0)
     lab.kill("meta-0")
     assert "/table" in lab.admin("restore volume", "--from", backup, "--store", store, "--replace").stdout
@@ -38,7 +42,12 @@ def test_a_snapshot_in_which_a_file_is_in_doubt_does_not_pass_for_complete(lab: 
     wait_until(lambda: lab.admin("restore finish", check=False).status == 0, "the restore is finished")
     wait_until(lambda: is_eio(attempt(read_file, tree / "table")), "the file is in doubt")
     created = lab.catena("snapshot", "create", tree, "first", check=False)
-    expect(created.status != 0, f"the command gives {created}")
+    expect(created.status == 6, f"the command gives {created}")
+    named = {name for name in ("table", "cut", "intact") if f" {name}: " in created.stderr}
+    expect(named == {"table", "cut"}, f"the command names {named}")
+    for name in named:
+        write_file(tree / name, b"rewritten")
+    lab.catena("snapshot", "create", tree, "second")
 
 
 @pytest.mark.parametrize("waiting", ["in the change", "in the walk"])

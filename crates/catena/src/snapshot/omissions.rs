@@ -63,7 +63,7 @@ impl Incomplete {
         let line = |file: &File| {
             let lack = match file.is_left_out {
                 true => "left out, because its writer's host was silent",
-                false => "lacks writes that had been dropped, and that no sync had reported",
+                false => "lacks writes that had been dropped or lost, or was in doubt",
             };
             format!("\n  {}: {lack}", printable(&file.path))
         };

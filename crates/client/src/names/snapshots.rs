@@ -67,7 +67,8 @@ impl Client {
     pub fn check_snapshot(&self, by: Requester, directory: InodeId, name: &[u8]) -> Result<()> {
         let files = self.list_omissions(by, directory, name)?;
         let paths = Vec::from_iter(files.iter().map(|file| String::from_utf8_lossy(&file.path)));
-        let reason = || Error::io(format!("the snapshot was taken, but lacks dropped writes to {paths:?}"));
+        let reason =
+            || Error::io(format!("the snapshot was taken, but lacks dropped or lost writes to {paths:?}"));
         if paths.is_empty() { Ok(()) } else { Err(reason()) }
     }
 

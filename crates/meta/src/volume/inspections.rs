@@ -120,6 +120,13 @@ impl Volume {
         if self.bad_files(waiter, &[inode], true)?.is_empty() { Ok(()) } else { Err(Error::Damaged.into()) }
     }
 
+    /// If not, [`Self::bad_files`] passes the file without an inspection.
+    pub(super) fn may_be_bad(&self, inode: InodeId) -> bool {
+        self.has_lost_bytes_for_good(inode)
+            || !self.tree.concerned_chunks(inode).is_empty()
+            || !self.tree.missing_chunks(inode).is_empty()
+    }
+
     /// Those of the files that have a chunk in doubt or, if `counts_lost`, lack some of their bytes.
     pub(super) fn bad_files(
         &mut self,

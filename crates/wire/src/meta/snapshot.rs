@@ -43,7 +43,7 @@ pub struct Omission {
     /// One of its paths, relative to the snapshot's root.
     pub path: Name,
     /// The snapshot does not have the file at all, because its writer was silent. Otherwise it lacks writes that had been
-    /// dropped, and that no sync had reported.
+    /// dropped and that no sync had reported, or some of its bytes were lost or in doubt.
     pub is_left_out: bool,
     /// It has hard links, which may lie in the snapshot too.
     pub has_other_names: bool,

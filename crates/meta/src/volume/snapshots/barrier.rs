@@ -17,7 +17,7 @@ use catena_types::{ClientId, InodeId, Moment};
 use catena_wire::meta::{Error, Kind, MAX_OMISSIONS, Name, Operation, VolumeId, Want};
 
 use super::changed_entries;
-use crate::tree::{MemberSet, Omissions, Taint, Tree};
+use crate::tree::{MemberSet, Omissions, Taint};
 use crate::volume::waiters::Waiter;
 use crate::volume::{Attempt, AttemptError, Volume};
 
@@ -32,6 +32,11 @@ const MAX_REPAIRS_AT_ONCE: usize = 256;
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 /// Each change to an entry is checked against every barrier.
 const MAX_BARRIERS: usize = 64;
+
+/// After this, the members that may be damaged count as such, so that a chain which is down does not prevent the snapshot.
+const INSPECTIONS_TIMEOUT: Duration = Duration::from_secs(5);
+/// So do more than this many, since each attempt goes through them all.
+const MAX_INSPECTED_FILES: usize = 10_000;
 
 /// The most paths that a walk keeps. Finding another takes a second walk, during which the volume answers nobody.
 const MAX_PATHS: usize = 64 * MAX_OMISSIONS;
@@ -59,6 +64,8 @@ struct Barrier {
     has_recalled_readers: bool,
     /// Of the members that may turn out to be incomplete. Files do not know their parents.
     paths: BTreeMap<InodeId, Name>,
+    /// The members that may lack bytes, or have chunks in doubt.
+    suspects: Vec<InodeId>,
 }
 
 impl Barrier {
@@ -73,11 +80,13 @@ impl Barrier {
             unread: vec![(root, 0)],
             has_recalled_readers: false,
             paths: BTreeMap::new(),
+            suspects: Vec::new(),
         }
     }
 
-    fn walk_one_step(&mut self, tree: &Tree, budget: usize) -> Result<(), Error> {
-        let mut cost = 0;
+    fn walk_one_step(&mut self, volume: &Volume) -> Result<(), Error> {
+        let (tree, budget, mut cost) = (&volume.tree, volume.settings.snapshot_step_entries, 0);
+        let has_damage = tree.doubts.count() > 0 || volume.may_have_lost_files();
         while let Some((directory, first)) = self.unread.pop_if(|_| cost < budget) {
             cost += DIRECTORY_COST;
             for (cookie, link) in tree.entries_from(directory, first).filter(|(_, it)| !tree.is_hidden(it)) {
@@ -85,8 +94,11 @@ impl Barrier {
                     return Err(Error::SnapshotCrossesVolumes);
                 }
                 self.members.insert(link.inode);
-                let is_at_risk =
-                    tree.write_epochs.contains_key(&link.inode) || tree.sync_states.contains_key(&link.inode);
+                let is_suspect = has_damage && volume.may_be_bad(link.inode);
+                self.suspects.extend(is_suspect.then_some(link.inode));
+                let is_at_risk = is_suspect
+                    || tree.write_epochs.contains_key(&link.inode)
+                    || tree.sync_states.contains_key(&link.inode);
                 if is_at_risk && self.paths.len() < MAX_PATHS {
                     self.paths
                         .insert(link.inode, tree.relative_to(self.root, tree.path(directory, &link.name)));
@@ -143,8 +155,22 @@ impl Volume {
         if !barrier.unread.is_empty() {
             barrier.walked = now;
         }
-        barrier.walk_one_step(&self.tree, self.settings.snapshot_step_entries)?;
-        if barrier.unread.is_empty() { Ok(barrier.members.count()) } else { Err(self.wait_for_time()) }
+        let mut barrier = self.barriers.current.remove(&call).expect("it was just found");
+        let members =
+            barrier.walk_one_step(self).map(|()| barrier.unread.is_empty().then(|| barrier.members.count()));
+        self.barriers.current.insert(call, barrier);
+        members?.ok_or_else(|| self.wait_for_time())
+    }
+
+    /// The members that lack bytes or have chunks in doubt, and so will give errors in the snapshot too.
+    pub(super) fn find_damaged_members(&mut self, waiter: &Waiter) -> Attempt<Vec<InodeId>> {
+        let barrier = &self.barriers.current[&call_of(waiter)];
+        let (suspects, is_late) =
+            (barrier.suspects.clone(), self.now.moment - barrier.walked >= INSPECTIONS_TIMEOUT);
+        if suspects.len() > MAX_INSPECTED_FILES {
+            return Ok(suspects);
+        }
+        self.bad_files(waiter, &suspects, true).or_else(|wait| if is_late { Ok(suspects) } else { Err(wait) })
     }
 
     /// Succeeds once no member has a write epoch or an unwritten append, but for those that are `left_out`. Recalls all their
@@ -208,13 +234,14 @@ impl Volume {
         &mut self,
         waiter: &Waiter,
         left_out: &BTreeSet<InodeId>,
+        damaged: Vec<InodeId>,
     ) -> (MemberSet, Omissions) {
         let barrier = self.barriers.current.get_mut(&call_of(waiter)).expect("the call has the barrier");
         let (root, mut members, paths) = (barrier.root, take(&mut barrier.members), take(&mut barrier.paths));
         left_out.iter().for_each(|&file| members.remove(file));
-        let with_dropped_writes =
-            self.files_with_dropped_writes().filter(|&it| members.contains(it)).collect();
-        (members, self.describe_omissions(root, (left_out, with_dropped_writes), paths))
+        let flawed =
+            self.files_with_dropped_writes().chain(damaged).filter(|&it| members.contains(it)).collect();
+        (members, self.describe_omissions(root, (left_out, flawed), paths))
     }
 
     /// Ends the barrier if it belongs to this call, which is being answered.

@@ -195,9 +195,10 @@ impl Volume {
         }
         let container = self.tree.container_of(directory);
         let recalled = self.recall_for(&[container.unwrap_or(directory)], &[]);
-        self.quiesce_members(waiter, &left_out).and(recalled)?;
+        let damaged = self.find_damaged_members(waiter);
+        let damaged = self.quiesce_members(waiter, &left_out).and(recalled).and(damaged)?;
 
-        let (members, omissions) = self.take_members(waiter, &left_out);
+        let (members, omissions) = self.take_members(waiter, &left_out, damaged);
         let container = container.unwrap_or_else(|| self.create_container(directory));
         let (id, root) = self.store_snapshot(directory, container, name, members);
         self.record_omissions(id, omissions);

@@ -1,7 +1,7 @@
 //! Records which files a snapshot does not hold in full, so that nobody takes it for complete.
 //!
-//! A file is *incomplete* in a snapshot if it has dropped writes that no sync has reported, or if it is *left out*. A scheduled
-//! snapshot leaves out the files of an expired writer. That host may only be cut off: taking its leases would drop its writes,
+//! A file is *incomplete* in a snapshot if it has dropped writes that no sync has reported, lacks bytes, is in doubt, or is
+//! *left out*. A scheduled snapshot leaves out the files of an expired writer. That host may only be cut off: taking its leases would drop its writes,
 //! and if it kept them, it would change the snapshot's chunks in place. Such a file keeps its name, and cannot be read.
 //!
 //! With [`Feature::SnapshotOmissions`] the record is in the tree. Without, only the leader that took the snapshot has it,
@@ -31,10 +31,10 @@ impl Volume {
     pub(super) fn describe_omissions(
         &self,
         root: InodeId,
-        (left_out, with_dropped_writes): (&BTreeSet<InodeId>, BTreeSet<InodeId>),
+        (left_out, flawed): (&BTreeSet<InodeId>, BTreeSet<InodeId>),
         mut paths: BTreeMap<InodeId, Name>,
     ) -> Omissions {
-        let all = || left_out.iter().chain(with_dropped_writes.difference(left_out)).copied();
+        let all = || left_out.iter().chain(flawed.difference(left_out)).copied();
         let unnamed = all().take(MAX_OMISSIONS).filter(|file| !paths.contains_key(file));
         let found = self.tree.find_below(root, &unnamed.collect()).into_iter();
         paths.extend(found.map(|(file, path)| (file, self.tree.relative_to(root, path))));
@@ -56,7 +56,7 @@ impl Volume {
             snapshot = ?String::from_utf8_lossy(&self.tree.path(snapshot.container, &snapshot.name)),
             files = omissions.count,
             first = ?String::from_utf8_lossy(&first.path),
-            "a snapshot is incomplete, because writes were dropped or their host is silent"
+            "a snapshot is incomplete, because files are damaged, or their writer is silent"
         );
         self.unstored_omissions.insert(id, omissions);
         self.store_omissions();

@@ -85,7 +85,7 @@ impl Volume {
         };
         let path = self.settings.volume.list_path(&self.tree.path(snapshot.container, &snapshot.name));
         Err(format!(
-            "{path} lacks writes that were dropped or are on a silent host; 'catena snapshot list' names the files"
+            "{path} lacks writes that were dropped, are in doubt or are on a silent host; 'catena snapshot list' names the files"
         ))
     }
 
