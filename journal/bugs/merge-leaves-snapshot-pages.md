@@ -1,6 +1,6 @@
 # After a merge, a snapshot's open files keep their old bytes
 
-**Status:** open. **Kind:** wrong answer. **Area:** drives and chains.
+**Status:** fixed. **Kind:** wrong answer. **Area:** drives and chains.
 
 **How it showed.** Ten seconds after a merge, live files were right on every host. Mappings and open descriptors of snapshot files still gave the old bytes, until the file was opened again.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The mount's `drop_pages` goes by its records of nodes, and a snapshot's file has none.
 
-**Fix to try.** For an immutable inode, drop the pages of the node that has its number.
+**Fix.** For an inode without such a record, the mount drops the pages of the node that has its number. After a crash or a remount the client does not know an open file's chains until it reads it again, so a merge drops the pages of all such files.
 
-**Test.** None yet: it has been shown only by a script. `test_a_merge_drops_the_old_bytes_that_a_host_has_cached` misses it, because it opens the files again.
+**Cost.** Those files are read again, even if the merge was on another chain.
+
+**Test.** `test_a_merge_drops_the_old_bytes_that_a_host_has_cached` in `testing/regressions/test_merged_copies.py`. It had missed this bug, because it opened the files again while it waited.

@@ -33,7 +33,7 @@ def test_an_older_copy_that_was_down_is_no_heir_of_the_drive_with_the_lost_write
     expect(eventually(lambda: attempt(read_file, there) == new), "the write does not come back")
 
 
-@pytest.mark.parametrize("merge", ["automatic", "ordered"])
+@pytest.mark.parametrize("merge", ["automatic", "ordered", "after a crash"])
 def test_a_merge_drops_the_old_bytes_that_a_host_has_cached(lab: Lab, merge: str) -> None:
     lab.up(mounts=3)
     (tree := lab.path(0, "tree")).mkdir()
@@ -53,12 +53,15 @@ def test_a_merge_drops_the_old_bytes_that_a_host_has_cached(lab: Lab, merge: str
     mappings = [Mapping(file, 1, writable=False) for file in files]
 
     def letters() -> bytes:
-        """Through mappings, old descriptors and new ones. An open may drop the pages, so it comes last."""
-        mapped = b"".join(it.load(0, 1) for it in mappings)
-        read = b"".join(os.pread(file, 1, 0) for file in files)
-        return mapped + read + b"".join(read_file(lab.path(1, name))[:1] for name in names)
+        """Through the mappings and their descriptors. An open could drop the pages."""
+        return b"".join([it.load(0, 1) for it in mappings] + [os.pread(file, 1, 0) for file in files])
 
-    assert letters() == b"A" * 12
+    def letters_when_opened() -> bytes:
+        return b"".join(read_file(lab.path(1, name))[:1] for name in names)
+
+    assert letters_when_opened() + letters() == b"A" * 12
+    if merge == "after a crash":
+        lab.crash("mount-1")
     if merge == "ordered":
         bring_back_diverged(lab, "tree/page", *OTHERS)
     else:
@@ -69,4 +72,5 @@ def test_a_merge_drops_the_old_bytes_that_a_host_has_cached(lab: Lab, merge: str
         return all(attempt(read_file, lab.path(2, name), 0, 1) == b"N" for name in names)
 
     wait_until(is_merged, "another host reads the recovered bytes", 60)
-    expect(eventually(lambda: letters() == b"N" * 12), f"the first host reads {letters()!r}")
+    expect(eventually(lambda: letters() == b"N" * 8), f"the first host reads {letters()!r}")
+    expect(letters_when_opened() == b"N" * 4, f"new descriptors give {letters_when_opened()!r}")

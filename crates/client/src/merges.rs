@@ -30,7 +30,15 @@ impl Core {
         }
         for inode in self.sessions.all().iter().flat_map(|session| self.inodes.of(session.volume)) {
             let state = &mut inode.state.lock();
-            if !state.layout.runs().iter().any(|run| run.is_on_any(&chains)) {
+            // A predecessor may have read a snapshot's file, which this client then knows only by its handle.
+            let is_unknown = state.opens > 0
+                && state.writable_opens == 0
+                && state.mode == LeaseMode::None
+                && !state.is_directory();
+            if is_unknown {
+                state.pages.may_exist = true;
+                state.drop_pages(true);
+            } else if !state.layout.runs().iter().any(|run| run.is_on_any(&chains)) {
                 continue;
             } else if state.is_immutable {
                 // A file of one page is read into the page cache without a lease.

@@ -168,7 +168,7 @@ impl Adapter {
         let (notified, holding, evicting) = (files.clone(), files.clone(), files.clone());
         client.inspect_with(lock_holders::ProcInspector::default());
         crate::kernel::page_reads::keep_threads_for_drops();
-        client.on_stale_pages(move |inode| notified.drop_pages(inode));
+        client.on_stale_pages(move |inode| notified.drop_stale_pages(inode));
         client
             .on_held_write_back(move |inode, held, stalled| holding.drop_pages_outside(inode, held, stalled));
         let baselines =

@@ -95,6 +95,14 @@ impl Files {
         }
     }
 
+    /// As [`Self::drop_pages`], but also for a snapshot's file. Its node is its number, and has no record.
+    pub fn drop_stale_pages(&self, inode: InodeId) {
+        if self.nodes.all(inode).is_empty() {
+            self.page_reads.drop_other_pages(&self.device, inode.0, &(0..u64::MAX));
+        }
+        self.drop_pages(inode);
+    }
+
     /// For a drop that waits for the write-back of `held`. Returns false if other pages may still be used, because the kernel has
     /// stopped writing them back. A truncate or a sync that has sent no request yet does that, while it waits for `held`.
     pub fn drop_pages_outside(&self, inode: InodeId, held: Range<u64>, stalled: StalledPages) -> bool {
