@@ -15,6 +15,9 @@ use catena_wire::meta::{Error, MAX_OMISSIONS, Name, Omission, Reply, Requester, 
 use crate::tree::{Change, Omissions, Tree};
 use crate::volume::Volume;
 
+/// The most files that a record identifies. Only the first [`MAX_OMISSIONS`] have paths, and the rest serve retention.
+const MAX_RECORDED: usize = 1 << 14;
+
 /// The omissions of each snapshot that has any, by its ID.
 pub type OmissionsById = BTreeMap<u64, Omissions>;
 
@@ -43,10 +46,17 @@ impl Volume {
                 (paths.get(&inode)?.clone(), self.tree.record(inode).ok()?.links > 1);
             Some(Omission { inode, path, is_left_out: left_out.contains(&inode), has_other_names })
         };
-        Omissions {
-            count: all().count() as u64,
-            files: all().take(MAX_OMISSIONS).filter_map(describe).collect(),
+        let mut files = Vec::from_iter(all().take(MAX_OMISSIONS).filter_map(describe));
+        // The previous release would list these too.
+        if self.tree.format_level.allows(Feature::StoredFlaws) {
+            files.extend(all().take(MAX_RECORDED).skip(MAX_OMISSIONS).map(|inode| Omission {
+                inode,
+                path: Name::new(),
+                is_left_out: left_out.contains(&inode),
+                has_other_names: false,
+            }));
         }
+        Omissions { count: all().count() as u64, files }
     }
 
     pub(super) fn record_omissions(&mut self, id: u64, omissions: Omissions) {
@@ -93,7 +103,8 @@ impl Volume {
         let container = self.tree.container_of(directory).ok_or(Error::NoSnapshot)?;
         let found = self.tree.snapshots.in_container(container).find(|(_, snapshot)| snapshot.name == name);
         let omissions = self.omissions_of(found.ok_or(Error::NoSnapshot)?.0);
-        Ok(Reply::Omissions(omissions.map(|it| it.files.clone()).unwrap_or_default()))
+        let named = omissions.into_iter().flat_map(|it| &it.files).filter(|it| !it.path.is_empty());
+        Ok(Reply::Omissions(named.cloned().collect()))
     }
 
     /// Those of a schedule's snapshots, given oldest first, that it may delete while it keeps the newest `keep`.
@@ -103,22 +114,25 @@ impl Volume {
     pub(super) fn expired_snapshots(&self, ids: &[u64], keep: usize) -> Vec<u64> {
         let is_restoring = self.tree.spared_below > 0;
         let end = if is_restoring { 0 } else { ids.len().saturating_sub(keep) };
-        // Those that are left out are named first.
-        let has_unnamed =
-            |it: &Omissions| it.count > MAX_OMISSIONS as u64 && it.files.iter().all(|it| it.is_left_out);
-        if end == 0 || ids[end..].iter().any(|&id| self.omissions_of(id).is_some_and(has_unnamed)) {
+        let may_lack_any_file =
+            |id| self.omissions_of(id).is_some_and(|it| it.count > it.files.len().max(MAX_OMISSIONS) as u64);
+        if end == 0 || ids[end..].iter().any(|&id| may_lack_any_file(id)) {
             return Vec::new();
         }
         let lacked_by = |id| {
             BTreeSet::from_iter(self.omissions_of(id).iter().flat_map(|it| &it.files).map(|it| it.inode))
         };
-        let (mut sought, mut expired) = (BTreeSet::new(), Vec::new());
+        let (mut sought, mut expired) = (BTreeSet::<InodeId>::new(), Vec::new());
         for (position, &id) in ids.iter().enumerate().rev() {
-            let (lacked, count) = (lacked_by(id), sought.len());
-            sought.retain(|&file| lacked.contains(&file) || self.tree.snapshots.view_of(id, file).is_none());
+            let lacked = lacked_by(id);
+            let held = sought.difference(&lacked).copied();
+            let held = Vec::from_iter(held.filter(|&file| self.tree.snapshots.view_of(id, file).is_some()));
+            if !may_lack_any_file(id) {
+                held.iter().for_each(|file| _ = sought.remove(file));
+            }
             if position >= end {
                 sought.extend(lacked);
-            } else if sought.len() == count {
+            } else if held.is_empty() {
                 expired.push(id);
             }
         }

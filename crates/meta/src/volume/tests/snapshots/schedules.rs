@@ -1,6 +1,6 @@
 //! Scheduled snapshots and their retention.
 
-use catena_wire::meta::{Schedule, ScheduleInfo};
+use catena_wire::meta::{MAX_OMISSIONS, Schedule, ScheduleInfo, Unsynced};
 
 use super::*;
 use crate::tree::Change;
@@ -144,6 +144,32 @@ fn a_files_last_snapshot_stays_while_any_kept_one_has_left_it_out() {
             rig.pass(INTERVAL);
             assert_eq!(rig.volume.tree.snapshots.table.contains_key(&holder), run < KEEP, "after run {run}");
         }
+    }
+}
+
+#[test]
+fn a_files_last_snapshot_stays_however_many_other_files_are_incomplete() {
+    for level in [7, 8] {
+        let mut rig = Rig::new();
+        rig.volume.raise_format_level(catena_types::FormatLevel(level));
+        for number in 0..=MAX_OMISSIONS {
+            let log = rig.make(ROOT, &format!("log-{number}"), Kind::File);
+            rig.volume.record_dropped(log, Unsynced::Appends);
+        }
+        let state = rig.make_written("state", 10);
+        rig.call(B, schedule(ROOT, 2, Requester::ROOT)).unwrap();
+        rig.pass(INTERVAL / 4);
+        let whole = rig.snapshot_names(ROOT).remove(0);
+        rig.volume.record_dropped(state, Unsynced::Writes);
+        rig.pass(INTERVAL * 4);
+        rig.fail_over_and_rejoin();
+        rig.pass(INTERVAL);
+        let names = rig.snapshot_names(ROOT);
+        assert_eq!((&names[0], names.len()), (&whole, if level == 8 { 3 } else { 6 }));
+        let name = rig.volume.tree.snapshots.table.values().last().unwrap().name.clone();
+        let listed =
+            rig.call(B, Operation::ListOmissions { directory: ROOT, name, requester: Requester::ROOT });
+        assert!(matches!(listed, Ok(Reply::Omissions(files)) if files.len() == MAX_OMISSIONS));
     }
 }
 
