@@ -92,7 +92,9 @@ impl Volume {
         let written =
             self.tree.writers.iter().filter(is_at_risk).chain(&self.tree.mappers).map(|&(file, _)| file);
         let appended = self.tree.appending.keys().copied().filter(|&file| self.backlogs.is_pending(file));
-        let files = self.tree.find_below(directory, &written.chain(appended).collect()).into_keys();
+        // A proposal takes over its writer's unsynced writes before their chunk has landed.
+        let wanted = written.chain(appended).chain(self.tree.proposals.keys().copied()).collect();
+        let files = self.tree.find_below(directory, &wanted).into_keys();
         files.filter(|&file| self.sync_member(waiter, file).is_err()).collect()
     }
 

@@ -1,5 +1,7 @@
 use catena_types::{ChunkId, Era};
+use catena_wire::meta::Unsynced;
 
+use super::snapshots::rename;
 use super::*;
 use crate::volume::Work;
 use crate::volume::sessions::LEASE_EXPIRES_AFTER;
@@ -70,4 +72,24 @@ fn a_backup_has_a_file_that_is_only_proposed() {
     crate::restore::begin_anew(&mut tree, Era::default().next().unwrap());
     let file = &tree.inodes[&owned.inode];
     assert_eq!((file.record.size, &file.layout), (SIZE, &proposal.layout()));
+}
+
+#[test]
+fn a_directorys_rename_decides_the_proposals_below_it() {
+    for has_landed in [true, false] {
+        let mut rig = Rig::new();
+        let draft = rig.make(ROOT, "draft", Kind::Directory);
+        let new = NewInode { wants_ownership: true, ..new_inode(Kind::File) };
+        let owned = rig.info(A, create(draft, "shard", new));
+        let (inode, epoch) = (owned.inode, mode(&owned).epoch().unwrap());
+        rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }).unwrap();
+        let proposal = Proposal { epoch, chain: CHAIN, size: SIZE, modified: Timestamp::default() };
+        rig.call(A, Operation::Propose { inode, proposal }).unwrap();
+        rig.peer(A).behaviour = Behaviour::Silent;
+        let renaming = rig.send(B, rename((ROOT, "draft"), (ROOT, "final")));
+        assert_eq!(rig.wait(renaming, LEASE_EXPIRES_AFTER + 2 * TICK), None);
+        rig.finish(Ok(if has_landed { proposal.layout() } else { Layout::default() }));
+        let outcome = rig.wait(renaming, 2 * TICK).unwrap();
+        assert_eq!(outcome.err(), (!has_landed).then_some(Error::DroppedWrites));
+    }
 }
