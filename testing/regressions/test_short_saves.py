@@ -256,6 +256,32 @@ def test_a_file_whose_refused_write_has_been_dealt_with_can_be_renamed(lab: Lab,
     expect(attempt(os.rename, draft, beside(draft)) is None, "the rename is refused")
 
 
+@pytest.mark.parametrize("beside_it", ["another slice", "another refusal", "old bytes"])
+def test_a_refused_write_counts_until_its_own_bytes_are_written(lab: Lab, beside_it: str) -> None:
+    def refuse(path: Path, offset: int) -> None:
+        assert attempt(os.pwrite, file := opened(path), data, offset).errno == errno.EDQUOT
+        os.close(file)
+
+    lab.up()
+    data, drafts = os.urandom(MIB), {name: lab.paths(f"run/{name}") for name in ("short", "mended")}
+    lab.path(0, "run").mkdir()
+    for here, _ in drafts.values():
+        write_file(here, bytes(MIB) if beside_it == "old bytes" else b"")
+    lab.catena("snapshot", "create", lab.path(0, "run"), "before")
+    lab.admin("quota", "--volume", 0, "--bytes", 1)
+    for here, there in drafts.values():
+        refuse(here, 0)
+        if beside_it == "another refusal":
+            refuse(there, MIB)
+    lab.admin("quota", "--volume", 0, "--bytes", QUOTA)
+    for _, there in drafts.values():
+        write_file(there, data, MIB)
+    os.pwrite(mender := opened(drafts["mended"][1]), data[:1000], MIB - 1000)
+    os.pwrite(mender, data[1000:], 0)
+    outcomes = {name: attempt(os.rename, there, beside(there)) for name, (_, there) in drafts.items()}
+    expect(is_eio(outcomes["short"]) and outcomes["mended"] is None, f"the renames give {outcomes}")
+
+
 def test_syncfs_works_once_another_host_has_deleted_the_file_that_lost_writes(lab: Lab) -> None:
     lab.up()
     os.write(writer := opened(lab.path(0, "draft")), b"unsynced")

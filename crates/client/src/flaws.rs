@@ -7,6 +7,7 @@
 //! A store sends no request. So before a file that is open for reading and writing gets its first page, its host registers as a *mapper*, and meta
 //! takes the death of a mapper for a loss.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use catena_types::Feature;
@@ -59,11 +60,24 @@ impl Core {
 
     /// For a `close`, once the handle's writes are published.
     pub fn report_refused_write(&self, file: &OpenFile, state: &mut Guard<'_>) -> Result<()> {
-        let Some(end) = file.take_refusal().filter(|_| self.stores_flaws()) else { return Ok(()) };
-        let operation = Operation::ReportRefusedWrite { inode: file.inode.id, end };
+        let Some(bytes) = file.take_refusal().filter(|_| self.stores_flaws()) else { return Ok(()) };
+        let Range { start, end } = bytes;
+        let operation =
+            Operation::ReportRefusedWrite { inode: file.inode.id, start, end, is_made_good: false };
         // The release tries again if the caller is killed.
         let outcome = Guard::unlocked(state, || file.inode.session.call(operation));
-        outcome.map(drop).inspect_err(|_| file.restore_refusal(end))
+        // No new grant comes while this client keeps its lease.
+        let known = state.refused_span.unwrap_or((start, end));
+        state.refused_span = Some((known.0.min(start), known.1.max(end)));
+        outcome.map(drop).inspect_err(|_| file.restore_refusal(bytes))
+    }
+
+    /// For a write that has been accepted. If the report fails, the file only goes on counting as short.
+    pub fn report_made_good(&self, inode: &Inode, state: &mut Guard<'_>, Range { start, end }: Range<u64>) {
+        if state.refused_span.is_some_and(|span| span.0 < end && start < span.1) {
+            let operation = Operation::ReportRefusedWrite { inode: inode.id, start, end, is_made_good: true };
+            _ = Guard::unlocked(state, || inode.session.call(operation));
+        }
     }
 
     /// Call before pages are read. Programs that share memory through a file rebuild it after a host's death.

@@ -173,6 +173,8 @@ pub(crate) struct State {
     pub has_dropped_writes_at_meta: bool,
     /// Meta has said that reads must fail. It does not say when that ends.
     pub may_be_unreadable: bool,
+    /// Meta must hear of the writes among these bytes, because the file lacks some that were refused.
+    pub refused_span: Option<(u64, u64)>,
     /// The latest dropped writes that a sync on any host has reported.
     pub reported_loss: Serial,
     /// What a successor would know of the unsynced writes, the errors and the locks.
@@ -270,6 +272,7 @@ impl State {
             errors: FileErrors::default(),
             has_dropped_writes_at_meta: false,
             may_be_unreadable: false,
+            refused_span: None,
             reported_loss: Serial::default(),
             records: InodeRecords::new(recovery),
         }
@@ -391,6 +394,7 @@ impl State {
         self.execution.adopt(info);
         self.reported_loss = self.reported_loss.max(info.reported_loss);
         self.may_be_unreadable = info.is_unreadable;
+        self.refused_span = info.refused_span;
         self.unlinked |= info.attributes.links == 0;
         self.target.clone_from(&info.target);
         self.attributes = self.merged(info.attributes);
@@ -552,6 +556,7 @@ mod tests {
             lost: Vec::new(),
             has_dropped_writes: false,
             is_unreadable: false,
+            refused_span: None,
             reported_loss: Serial::default(),
             unsynced: Default::default(),
             is_followed: false,

@@ -1,7 +1,8 @@
 //! The table of open handles.
 
+use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use catena_os::collections::HashMap;
@@ -51,7 +52,7 @@ pub(crate) struct OpenFile {
     /// Once set, the handle may normally no longer change the file's size.
     first_write_error: OnceLock<Error>,
     /// Where its last write would have ended, if that found no room and its program has shown no sign of knowing. Otherwise zero.
-    refused_end: AtomicU64,
+    refused: Mutex<Option<Range<u64>>>,
     cursor: Mutex<DirectoryCursor>,
     /// `None` once the handle has been released.
     saved: Mutex<Option<Saved<SavedHandle>>>,
@@ -83,7 +84,7 @@ impl OpenFile {
                 .map(Error::from)
                 .map(OnceLock::from)
                 .unwrap_or_default(),
-            refused_end: AtomicU64::new(0),
+            refused: Mutex::default(),
             cursor: Mutex::new(DirectoryCursor::new(last_cookie)),
             saved: Mutex::new(Some(saved)),
         }
@@ -129,20 +130,22 @@ impl OpenFile {
         }
     }
 
-    /// For a write up to `end` that has failed. A log has no end that it could fall short of.
-    pub fn note_refusal(&self, error: &Error, end: u64) {
+    /// For a write that has failed. A log has no end that it could fall short of.
+    pub fn note_refusal(&self, error: &Error, bytes: Range<u64>) {
         if error.is_lack_of_room() && !self.is_appender() {
-            self.restore_refusal(end);
+            self.restore_refusal(bytes);
         }
     }
 
-    pub fn restore_refusal(&self, end: u64) {
-        self.refused_end.fetch_max(end, SeqCst);
+    pub fn restore_refusal(&self, bytes: Range<u64>) {
+        let mut refused = self.refused.lock();
+        let earlier = refused.take().unwrap_or(bytes.clone());
+        *refused = Some(earlier.start.min(bytes.start)..earlier.end.max(bytes.end));
     }
 
     /// Also call for each later write, truncate or sync, which shows that the refused write was not the last call of a save.
-    pub fn take_refusal(&self) -> Option<u64> {
-        Some(self.refused_end.swap(0, SeqCst)).filter(|&end| end > 0)
+    pub fn take_refusal(&self) -> Option<Range<u64>> {
+        self.refused.lock().take()
     }
 
     /// As [`Client::readdir`](crate::Client::readdir).

@@ -162,7 +162,7 @@ impl Client {
                     let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
                     self.core
                         .write_copy(file, Position::At(range.start), step)
-                        .inspect_err(|error| file.note_refusal(error, range.end))
+                        .inspect_err(|error| file.note_refusal(error, range.clone()))
                         .map_err(|error| error.after_change_if(range.start > offset))?;
                     range.start = end;
                 }
@@ -193,7 +193,7 @@ impl Client {
             write_options.accepted.take_if(|_| file.options.sync || write_options.ends_with_sync);
             let end = kernel_offset.offset.saturating_add(bytes.len() as u64);
             let outcome = self.core.write(file, position, bytes, write_options);
-            outcome.map(drop).inspect_err(|error| file.note_refusal(error, end))
+            outcome.map(drop).inspect_err(|error| file.note_refusal(error, kernel_offset.offset..end))
         })
     }
 
@@ -369,6 +369,8 @@ impl Core {
             self.committing(&file.inode, state, Self::sync).map_err(Error::after_partial_change)?;
             write.check_errors(state)?;
         }
+        let start = write.position.offset().and(position.offset()).unwrap_or(offset);
+        self.report_made_good(&file.inode, state, start..start.saturating_add(bytes.len() as u64));
         let end = write.position.offset().map(|offset| offset + write.bytes.len() as u64);
         let size = state.attributes.size;
         state.long_writes.record_step(end, size);
@@ -397,6 +399,8 @@ impl Core {
             if crate::lost_locks::check_caller_unlocking(state)? {
                 continue;
             }
+            // The program could otherwise rename the file before meta has heard of this write.
+            write.write_options.accepted.take_if(|_| state.refused_span.is_some());
             let position = write.position;
             let is_uncertain = matches!(position, Position::FromKernel(offset) if !offset.is_certain(state));
             if let Some(offset) = position.offset().filter(|_| !is_uncertain) {

@@ -154,14 +154,14 @@ pub struct SyncState {
 }
 
 /// What a file lacks, beyond what its [`SyncState`] says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Flaw {
     /// The dropped writes up to this loss were all appends to a log.
     LostTail { dropped: Serial },
     /// Reads fail for as long as the file has dropped writes.
     Unreadable,
-    /// A descriptor was closed after its last write, up to this offset, had been refused.
-    RefusedWrite { end: u64 },
+    /// Descriptors were closed after their last writes had been refused. These are the starts and ends of what is still missing.
+    RefusedWrites(Vec<(u64, u64)>),
 }
 
 /// An advisory lock, and the client that holds it.

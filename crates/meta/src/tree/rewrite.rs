@@ -207,8 +207,8 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
         client,
         present: true,
     }));
-    for (&inode, &flaw) in &tree.flaws {
-        changes.push(Change::Flaw { inode, flaw: Some(flaw) });
+    for (&inode, flaw) in &tree.flaws {
+        changes.push(Change::Flaw { inode, flaw: Some(flaw.clone()) });
     }
     for (&inode, &state) in &tree.locked_mappings {
         changes.push(Change::LockedMapping { inode, state: Some(state) });

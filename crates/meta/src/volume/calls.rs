@@ -427,8 +427,11 @@ impl Volume {
                 self.sync_to_publish(waiter, *directory)?;
                 return self.sync_below(waiter, &[*directory], files).map(|()| Reply::Done);
             }
-            &Operation::ReportRefusedWrite { inode, end } => {
-                self.record_refused_write(inode, end);
+            &Operation::ReportRefusedWrite { inode, end, start, is_made_good } => {
+                match is_made_good {
+                    true => self.forget_refused_writes(inode, start..end),
+                    false => self.record_refused_write(inode, start..end),
+                }
                 return Ok(Reply::Done);
             }
             Operation::ListLosses { directory } => return Ok(self.list_losses(*directory)),

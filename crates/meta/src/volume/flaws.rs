@@ -3,14 +3,15 @@
 //! - A rename or a link that has been refused stays refused, and the file is then *unreadable*: programs such as `shutil.move` answer
 //!   any failure of `rename` by copying. So is a file whose stores were refused for lack of room, since no call has told their program.
 //!   Both end with the dropped writes.
-//! - A save whose last write was refused is not published, because a library's last flush often has nobody to tell.
+//! - A save whose last write [was refused](super::refused_writes) is not published, because a library's last flush often has
+//!   nobody to tell.
 //! - A log that has lost only its tail keeps no directory from being renamed, nor its next writer from closing it.
 //!
 //! Invariant: once a rename has been refused, no live client has a lease that was granted without word of that.
 //!
 //! Without [`Feature::StoredFlaws`] all this is only in the leader's memory.
 
-use catena_types::{CHUNK_BYTES, Feature, InodeId};
+use catena_types::{Feature, InodeId};
 use catena_wire::meta::{Serial, Unsynced};
 
 use super::leases::Right;
@@ -22,7 +23,7 @@ impl Volume {
     pub(super) fn unreported_loss(&self, inode: InodeId) -> Unsynced {
         match self.sync_state(inode).dropped {
             None => Unsynced::Nothing,
-            Some(dropped) if self.flaw(inode) == Some(Flaw::LostTail { dropped }) => Unsynced::Appends,
+            Some(dropped) if self.flaw(inode) == Some(&Flaw::LostTail { dropped }) => Unsynced::Appends,
             Some(_) => Unsynced::Writes,
         }
     }
@@ -36,7 +37,7 @@ impl Volume {
     }
 
     pub(super) fn is_unreadable(&self, inode: InodeId) -> bool {
-        self.flaw(inode) == Some(Flaw::Unreadable)
+        self.flaw(inode) == Some(&Flaw::Unreadable)
     }
 
     /// For a call that is about to refuse to publish the file. Succeeds once every later read of it fails.
@@ -59,40 +60,6 @@ impl Volume {
         }
     }
 
-    /// A descriptor is being closed whose last write, up to `end`, was refused.
-    pub(super) fn record_refused_write(&mut self, inode: InodeId, end: u64) {
-        if self.tree.file(inode).is_ok() && !self.is_unreadable(inode) && self.lacks_byte_before(inode, end) {
-            let end = end.max(self.missing_end(inode).unwrap_or(0));
-            self.set_flaw(inode, Some(Flaw::RefusedWrite { end }));
-        }
-    }
-
-    /// Whether a refused last write has not been made good since.
-    pub(super) fn ends_short(&self, inode: InodeId) -> bool {
-        self.missing_end(inode).is_some()
-    }
-
-    fn missing_end(&self, inode: InodeId) -> Option<u64> {
-        let Flaw::RefusedWrite { end } = self.flaw(inode)? else { return None };
-        self.lacks_byte_before(inode, end).then_some(end)
-    }
-
-    fn lacks_byte_before(&self, inode: InodeId, end: u64) -> bool {
-        let (Ok(file), Some(last)) = (self.tree.file(inode), end.checked_sub(1)) else { return false };
-        file.record.size < end || file.layout.place(last / CHUNK_BYTES as u64).is_none()
-    }
-
-    /// For a truncate, by which a program says where the file is to end.
-    pub(super) fn forget_refused_write(&mut self, inode: InodeId) {
-        if let Some(Flaw::RefusedWrite { .. }) = self.flaw(inode) {
-            self.set_flaw(inode, None);
-        }
-    }
-
-    pub(super) fn files_that_end_short(&self) -> impl Iterator<Item = InodeId> {
-        self.tree.flaws.keys().chain(self.unstored_flaws.keys()).copied().filter(|&it| self.ends_short(it))
-    }
-
     /// Moves the flaws that are only in memory into the tree, if the format level now allows that.
     pub(super) fn store_flaws(&mut self) {
         for (inode, flaw) in std::mem::take(&mut self.unstored_flaws) {
@@ -100,13 +67,13 @@ impl Volume {
         }
     }
 
-    fn flaw(&self, inode: InodeId) -> Option<Flaw> {
-        self.tree.flaws.get(&inode).or_else(|| self.unstored_flaws.get(&inode)).copied()
+    pub(super) fn flaw(&self, inode: InodeId) -> Option<&Flaw> {
+        self.tree.flaws.get(&inode).or_else(|| self.unstored_flaws.get(&inode))
     }
 
     pub(super) fn set_flaw(&mut self, inode: InodeId, flaw: Option<Flaw>) {
         match flaw {
-            _ if flaw == self.flaw(inode) => {}
+            _ if flaw.as_ref() == self.flaw(inode) => {}
             _ if self.tree.format_level.allows(Feature::StoredFlaws) => {
                 self.change(Change::Flaw { inode, flaw })
             }

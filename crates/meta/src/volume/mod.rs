@@ -66,6 +66,7 @@ mod queues;
 mod quota;
 mod range_index;
 mod range_leases;
+mod refused_writes;
 mod room;
 mod sessions;
 mod silent_hosts;

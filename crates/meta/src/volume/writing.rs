@@ -371,7 +371,7 @@ impl Volume {
             self.forget_dropped_writes(inode);
             self.forget_lost_mappers(inode);
         }
-        self.forget_refused_write(inode);
+        self.forget_refused_writes(inode, size..u64::MAX);
         self.cut_followed_sizes(inode, size);
         self.truncate_gaps(inode, size);
         self.inspect_missing_chunks(inode);

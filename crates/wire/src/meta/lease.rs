@@ -184,6 +184,9 @@ pub struct InodeInfo {
     /// Reads must fail, because the file lacks bytes. False holds for as long as a mode that is granted. Since protocol version 12.
     #[serde(default)]
     pub is_unreadable: bool,
+    /// The start and the end of the bytes among which a write must be [reported](super::Operation::ReportRefusedWrite), since it
+    /// may make a refused one good. Since protocol version 12.
+    pub refused_span: Option<(u64, u64)>,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

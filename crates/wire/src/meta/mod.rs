@@ -906,12 +906,16 @@ pub enum Operation {
         inode: InodeId,
     },
     /// A descriptor is being closed whose last write was refused for lack of room. The file cannot be renamed or linked until it
-    /// has those bytes, or is truncated. Needs `Feature::StoredFlaws`.
+    /// has those bytes, or they are cut off. Needs `Feature::StoredFlaws`.
     ReportRefusedWrite {
         /// The file that is being closed.
         inode: InodeId,
         /// Where the write would have ended.
         end: u64,
+        /// Where it would have begun.
+        start: u64,
+        /// On the contrary, these bytes have just been written.
+        is_made_good: bool,
     },
 }
 

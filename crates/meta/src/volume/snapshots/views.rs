@@ -97,6 +97,7 @@ impl Volume {
             lost: pairs(view.record.lost()),
             has_dropped_writes: false,
             is_unreadable: false,
+            refused_span: None,
             reported_loss: Default::default(),
             is_followed: false,
             is_dense: self.tree.is_dense_view(&view),
