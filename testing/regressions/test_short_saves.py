@@ -282,6 +282,20 @@ def test_a_refused_write_counts_until_its_own_bytes_are_written(lab: Lab, beside
     expect(is_eio(outcomes["short"]) and outcomes["mended"] is None, f"the renames give {outcomes}")
 
 
+@pytest.mark.parametrize("loss", [refused_last_write, refused_stores], ids=lambda loss: loss.__name__)
+def test_a_snapshot_does_not_take_a_refused_save_for_whole(
+    lab: Lab, loss: Callable[[Lab, list[Path]], None]
+) -> None:
+    lab.up()
+    (tree := lab.path(1, "tree")).mkdir()
+    loss(lab, [lab.path(0, "tree/shard")])
+    attempt(read_file, tree / "shard")
+    created = lab.catena("snapshot", "create", tree, "first", check=False)
+    expect(created.status == 6 and " shard: " in created.stderr, f"the command gives {created}")
+    found = attempt(read_file, tree / ".snapshots/first/shard")
+    expect(is_eio(found) == (loss is refused_stores), f"the snapshot has {summary(found)}")
+
+
 def test_syncfs_works_once_another_host_has_deleted_the_file_that_lost_writes(lab: Lab) -> None:
     lab.up()
     os.write(writer := opened(lab.path(0, "draft")), b"unsynced")

@@ -62,8 +62,10 @@ impl Incomplete {
     pub fn describe(&self) -> String {
         let line = |file: &File| {
             let lack = match file.is_left_out {
-                true => "left out, because its writer's host was silent",
-                false => "lacks writes that had been dropped or lost, or was in doubt",
+                true => {
+                    "left out, because its writer's host was silent, or lost writes had made it unreadable"
+                }
+                false => "lacks writes that had been dropped, refused or lost, or was in doubt",
             };
             format!("\n  {}: {lack}", printable(&file.path))
         };

@@ -42,8 +42,8 @@ pub struct Omission {
     pub inode: InodeId,
     /// One of its paths, relative to the snapshot's root.
     pub path: Name,
-    /// The snapshot does not have the file at all, because its writer was silent. Otherwise it lacks writes that had been
-    /// dropped and that no sync had reported, or some of its bytes were lost or in doubt.
+    /// The snapshot does not have the file at all, because its writer was silent or it was unreadable. Otherwise it lacks
+    /// writes that had been dropped or refused, or some of its bytes were lost or in doubt.
     pub is_left_out: bool,
     /// It has hard links, which may lie in the snapshot too.
     pub has_other_names: bool,

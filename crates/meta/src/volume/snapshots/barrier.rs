@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 use std::time::Duration;
 
-use catena_types::{ClientId, InodeId, Moment};
+use catena_types::{ClientId, Feature, InodeId, Moment};
 use catena_wire::meta::{Error, Kind, MAX_OMISSIONS, Name, Operation, VolumeId, Want};
 
 use super::changed_entries;
@@ -97,6 +97,7 @@ impl Barrier {
                 let is_suspect = has_damage && volume.may_be_bad(link.inode);
                 self.suspects.extend(is_suspect.then_some(link.inode));
                 let is_at_risk = is_suspect
+                    || tree.flaws.contains_key(&link.inode)
                     || tree.write_epochs.contains_key(&link.inode)
                     || tree.sync_states.contains_key(&link.inode);
                 if is_at_risk && self.paths.len() < MAX_PATHS {
@@ -238,7 +239,15 @@ impl Volume {
     ) -> (MemberSet, Omissions) {
         let barrier = self.barriers.current.get_mut(&call_of(waiter)).expect("the call has the barrier");
         let (root, mut members, paths) = (barrier.root, take(&mut barrier.members), take(&mut barrier.paths));
+        // Their bytes may be zeros, which must not be read through a snapshot either.
+        let unreadable = self.files_with_dropped_writes().filter(|&it| {
+            members.contains(it)
+                && self.is_unreadable(it)
+                && self.tree.format_level.allows(Feature::StoredFlaws)
+        });
+        let left_out = &BTreeSet::from_iter(unreadable.chain(left_out.iter().copied()));
         left_out.iter().for_each(|&file| members.remove(file));
+        let damaged = damaged.into_iter().chain(self.files_that_end_short());
         let flawed =
             self.files_with_dropped_writes().chain(damaged).filter(|&it| members.contains(it)).collect();
         (members, self.describe_omissions(root, (left_out, flawed), paths))

@@ -3,6 +3,7 @@
 //! A file is *incomplete* in a snapshot if it has dropped writes that no sync has reported, lacks bytes, is in doubt, or is
 //! *left out*. A scheduled snapshot leaves out the files of an expired writer. That host may only be cut off: taking its leases would drop its writes,
 //! and if it kept them, it would change the snapshot's chunks in place. Such a file keeps its name, and cannot be read.
+//! Every snapshot leaves out the files that are [unreadable](crate::volume::flaws).
 //!
 //! With [`Feature::SnapshotOmissions`] the record is in the tree. Without, only the leader that took the snapshot has it,
 //! and no file is left out.
