@@ -1,6 +1,7 @@
 """No call vouches for a file that lacks bytes, and no program publishes one in a roundabout way."""
 
 import errno
+import importlib
 import os
 import shutil
 from collections.abc import Callable
@@ -294,6 +295,19 @@ def test_a_snapshot_does_not_take_a_refused_save_for_whole(
     expect(created.status == 6 and " shard: " in created.stderr, f"the command gives {created}")
     found = attempt(read_file, tree / ".snapshots/first/shard")
     expect(is_eio(found) == (loss is refused_stores), f"the snapshot has {summary(found)}")
+
+
+def test_the_package_empties_no_destination_for_a_copy_of_an_unreadable_file(lab: Lab) -> None:
+    lab.up()
+    write_file(lab.path(1, "latest"), b"good")
+    write_file(local := lab.scratch / "local", b"good")
+    crashed_mount(lab, [lab.path(0, "draft")])
+    assert is_eio(attempt(os.rename, lab.path(1, "draft"), lab.path(1, "latest")))
+    lab.package()
+    files = importlib.import_module("fsspec").filesystem("catena")
+    assert is_eio(attempt(files.cp, "/draft", "/latest")) and is_eio(attempt(files.get, "/draft", str(local)))
+    found = [read_file(lab.path(1, "latest")), read_file(local)]
+    expect(found == [b"good"] * 2, f"the destinations have {found}")
 
 
 def test_syncfs_works_once_another_host_has_deleted_the_file_that_lost_writes(lab: Lab) -> None:

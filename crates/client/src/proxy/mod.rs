@@ -76,7 +76,8 @@ impl Reader for Client {
     }
 
     fn open_to_read(&self, inode: InodeId) -> Result<Handle> {
-        self.open(inode, OpenOptions::default())
+        let handle = self.open(inode, OpenOptions::default())?;
+        self.check_readable(handle).map(|()| handle).inspect_err(|_| _ = self.release(handle))
     }
 
     fn known_loss(&self, handle: Handle) -> Result<Serial> {
