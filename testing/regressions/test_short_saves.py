@@ -310,6 +310,16 @@ def test_the_package_empties_no_destination_for_a_copy_of_an_unreadable_file(lab
     expect(found == [b"good"] * 2, f"the destinations have {found}")
 
 
+def test_a_refused_write_counts_after_a_crash_before_its_close(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("draft")
+    lab.admin("quota", "--volume", 0, "--bytes", 1)
+    assert attempt(os.write, file := opened(here), bytes(MIB)).errno == errno.EDQUOT
+    lab.crash("mount-0")
+    attempt(os.close, file)
+    expect(is_eio(outcome := attempt(os.rename, there, beside(there))), f"the rename gives {outcome}")
+
+
 def test_syncfs_works_once_another_host_has_deleted_the_file_that_lost_writes(lab: Lab) -> None:
     lab.up()
     os.write(writer := opened(lab.path(0, "draft")), b"unsynced")

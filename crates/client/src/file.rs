@@ -174,7 +174,7 @@ impl Client {
         let file = self.core.handles.get(handle)?;
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
-        file.take_refusal();
+        file.forget_refusal();
         self.core.update_loss_at_meta(inode, state);
         // Meta knows of this client's dropped writes too, and they must be reported only once.
         let dropped = if covers_others || state.errors.has_unreported() {

@@ -60,8 +60,9 @@ impl Core {
 
     /// For a `close`, once the handle's writes are published.
     pub fn report_refused_write(&self, file: &OpenFile, state: &mut Guard<'_>) -> Result<()> {
-        let Some(bytes) = file.take_refusal().filter(|_| self.stores_flaws()) else { return Ok(()) };
-        let Range { start, end } = bytes;
+        let Some(Range { start, end }) = file.refusal().filter(|_| self.stores_flaws()) else {
+            return Ok(());
+        };
         let operation =
             Operation::ReportRefusedWrite { inode: file.inode.id, start, end, is_made_good: false };
         // The release tries again if the caller is killed.
@@ -69,7 +70,7 @@ impl Core {
         // No new grant comes while this client keeps its lease.
         let known = state.refused_span.unwrap_or((start, end));
         state.refused_span = Some((known.0.min(start), known.1.max(end)));
-        outcome.map(drop).inspect_err(|_| file.restore_refusal(bytes))
+        outcome.map(|_| file.forget_refusal())
     }
 
     /// For a write that has been accepted. If the report fails, the file only goes on counting as short.

@@ -19,12 +19,15 @@ use crate::execution::Build;
 use crate::inode::{Guard, Inode, State};
 use crate::recovery::{
     Saved, SavedAppender, SavedBuild, SavedError, SavedExecutor, SavedFollower, SavedHandle,
-    SavedHandleLimit, SavedKnownLoss, SavedOpen, warn_if_unsaved,
+    SavedHandleLimit, SavedKnownLoss, SavedOpen, SavedRefusal, warn_if_unsaved,
 };
 use crate::{Error, Result};
 
 /// Handle numbers are reserved in the recovery table this many at a time.
 const RESERVED_NUMBERS: u64 = 1 << 20;
+
+/// The record is absent if the recovery table had no room for it.
+type Refusal = (Range<u64>, Option<Saved<SavedRefusal>>);
 
 /// What one [`Handle`] refers to.
 pub(crate) struct OpenFile {
@@ -51,8 +54,8 @@ pub(crate) struct OpenFile {
     pub may_have_met_users: AtomicBool,
     /// Once set, the handle may normally no longer change the file's size.
     first_write_error: OnceLock<Error>,
-    /// Where its last write would have ended, if that found no room and its program has shown no sign of knowing. Otherwise zero.
-    refused: Mutex<Option<Range<u64>>>,
+    /// The bytes of its last writes, if those found no room and its program has shown no sign of knowing.
+    refused: Mutex<Option<Refusal>>,
     cursor: Mutex<DirectoryCursor>,
     /// `None` once the handle has been released.
     saved: Mutex<Option<Saved<SavedHandle>>>,
@@ -130,22 +133,14 @@ impl OpenFile {
         }
     }
 
-    /// For a write that has failed. A log has no end that it could fall short of.
-    pub fn note_refusal(&self, error: &Error, bytes: Range<u64>) {
-        if error.is_lack_of_room() && !self.is_appender() {
-            self.restore_refusal(bytes);
-        }
+    /// The bytes of the last writes, if those were refused.
+    pub fn refusal(&self) -> Option<Range<u64>> {
+        self.refused.lock().as_ref().map(|(bytes, _)| bytes.clone())
     }
 
-    pub fn restore_refusal(&self, bytes: Range<u64>) {
-        let mut refused = self.refused.lock();
-        let earlier = refused.take().unwrap_or(bytes.clone());
-        *refused = Some(earlier.start.min(bytes.start)..earlier.end.max(bytes.end));
-    }
-
-    /// Also call for each later write, truncate or sync, which shows that the refused write was not the last call of a save.
-    pub fn take_refusal(&self) -> Option<Range<u64>> {
-        self.refused.lock().take()
+    /// Call once meta knows of it, and for each later write, truncate or sync, which shows that the refused write was not the last call of a save.
+    pub fn forget_refusal(&self) {
+        *self.refused.lock() = None;
     }
 
     /// As [`Client::readdir`](crate::Client::readdir).
@@ -213,7 +208,7 @@ impl OpenFile {
             // A caller that got `EINTR` would retry for ever.
             Some(error) if error.is_errno(Errno::INTR) => Err(Error::io("an earlier write did not finish")),
             Some(error) if error.is_lack_of_room() => {
-                self.take_refusal();
+                self.forget_refusal();
                 Ok(())
             }
             refused => refused.cloned().map_or(Ok(()), Err),
@@ -387,6 +382,23 @@ impl HandleTable {
         let saved = SavedKnownLoss { handle: file.handle.0, loss: *file.known_loss.lock() };
         if saved.loss > Serial::default() {
             warn_if_unsaved(Saved::set(&mut file.saved_known_loss.lock(), &self.recovery, saved));
+        }
+    }
+
+    /// For a write that has failed. A log has no end that it could fall short of.
+    pub fn note_refusal(&self, file: &OpenFile, error: &Error, bytes: Range<u64>) {
+        if error.is_lack_of_room() && !file.is_appender() {
+            let mut refused = file.refused.lock();
+            let (all, record) = refused.get_or_insert((bytes.clone(), None));
+            *all = all.start.min(bytes.start)..all.end.max(bytes.end);
+            let saved = SavedRefusal { handle: file.handle.0, start: all.start, end: all.end };
+            warn_if_unsaved(Saved::set(record, &self.recovery, saved));
+        }
+    }
+
+    pub fn restore_refusal(&self, saved: Saved<SavedRefusal>) {
+        if let Ok(file) = self.get(Handle(saved.handle)) {
+            *file.refused.lock() = Some((saved.start..saved.end, Some(saved)));
         }
     }
 

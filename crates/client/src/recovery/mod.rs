@@ -13,6 +13,7 @@
 //! | [`SavedFollower`] | Goes on following the size of that handle's file. |
 //! | [`SavedExecutor`] | Goes on keeping writers from that running program. |
 //! | [`SavedBuild`] | Goes on keeping another build's pages from that running program. |
+//! | [`SavedRefusal`] | Tells meta at that handle's `close` that its last write was refused. |
 //! | [`SavedKnownLoss`] | Has that handle report the dropped writes that other handles have reported since. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedLog`] | Lets a log go on if those are only appends. |
@@ -116,6 +117,7 @@ impl Core {
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_appender(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_follower(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_known_loss(saved));
+        Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_refusal(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_executor(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_build(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_open(saved));

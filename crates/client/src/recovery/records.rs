@@ -82,6 +82,14 @@ pub(crate) struct SavedKnownLoss {
     pub loss: Serial,
 }
 
+/// The bytes of a handle's last writes, which found no room. Its program has shown no sign of knowing.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedRefusal {
+    pub handle: u64,
+    pub start: u64,
+    pub end: u64,
+}
+
 /// A file that has unsynced writes or has had errors. Both are in one record, so that writes which are dropped change
 /// from the first to the second atomically.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -244,6 +252,10 @@ impl Value for SavedKnownLoss {
     const KIND: Kind = Kind(13);
 }
 
+impl Value for SavedRefusal {
+    const KIND: Kind = Kind(147);
+}
+
 impl Value for SavedBuild {
     const KIND: Kind = Kind(110);
 }
@@ -357,6 +369,7 @@ mod tests {
         check(SavedAppender(7), Kind(7), &[0, 7]);
         check(SavedFollower(7), Kind(12), &[0, 7]);
         check(SavedExecutor(7), Kind(17), &[0, 7]);
+        check(SavedRefusal { handle: 7, start: 8, end: 9 }, Kind(147), &[0, 7, 8, 9]);
         check(SavedKnownLoss { handle: 7, loss: Serial(8) }, Kind(13), &[0, 7, 8]);
         for (is_directory, write, sync) in [(true, false, false), (false, true, false)] {
             let handle = SavedHandle {

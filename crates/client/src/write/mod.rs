@@ -162,7 +162,7 @@ impl Client {
                     let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
                     self.core
                         .write_copy(file, Position::At(range.start), step)
-                        .inspect_err(|error| file.note_refusal(error, range.clone()))
+                        .inspect_err(|error| self.core.handles.note_refusal(file, error, range.clone()))
                         .map_err(|error| error.after_change_if(range.start > offset))?;
                     range.start = end;
                 }
@@ -193,7 +193,9 @@ impl Client {
             write_options.accepted.take_if(|_| file.options.sync || write_options.ends_with_sync);
             let end = kernel_offset.offset.saturating_add(bytes.len() as u64);
             let outcome = self.core.write(file, position, bytes, write_options);
-            outcome.map(drop).inspect_err(|error| file.note_refusal(error, kernel_offset.offset..end))
+            outcome
+                .map(drop)
+                .inspect_err(|error| self.core.handles.note_refusal(file, error, kernel_offset.offset..end))
         })
     }
 
@@ -244,7 +246,7 @@ impl Client {
                 file.record_write_error(error);
             }
         })?;
-        file.take_refusal();
+        file.forget_refusal();
         if file.options.sync && resumes_a_log {
             self.sync_resumed_append(&file).map_err(Error::after_partial_change)?;
         } else if file.options.sync {
