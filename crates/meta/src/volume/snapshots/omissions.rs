@@ -22,7 +22,25 @@ const MAX_RECORDED: usize = 1 << 14;
 /// The omissions of each snapshot that has any, by its ID.
 pub type OmissionsById = BTreeMap<u64, Omissions>;
 
+/// A file that a kept snapshot lacks. A job may have renamed it, or removed its last version before it saved this one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sought<'a> {
+    Inode(InodeId),
+    Path(&'a [u8]),
+}
+
 impl Tree {
+    fn snapshot_has(&self, id: u64, file: Sought) -> bool {
+        let step = |directory, name| Some(self.resolve(directory, name)?.inode);
+        match file {
+            Sought::Inode(inode) => self.snapshots.view_of(id, inode).is_some(),
+            Sought::Path(path) => {
+                let found = path.split(|&byte| byte == b'/').try_fold(self.snapshots.table[&id].root, step);
+                found.and_then(|it| self.view(it)).is_some_and(|view| !view.is_left_out())
+            }
+        }
+    }
+
     /// Makes a path from the volume's root relative to a directory above it. One that was too long to keep its first names stays
     /// as it is.
     pub(super) fn relative_to(&self, directory: InodeId, path: Name) -> Name {
@@ -121,13 +139,15 @@ impl Volume {
             return Vec::new();
         }
         let lacked_by = |id| {
-            BTreeSet::from_iter(self.omissions_of(id).iter().flat_map(|it| &it.files).map(|it| it.inode))
+            let files = self.omissions_of(id).into_iter().flat_map(|it| &it.files);
+            let paths = files.clone().filter(|it| !it.path.is_empty()).map(|it| Sought::Path(&it.path));
+            BTreeSet::from_iter(files.map(|it| Sought::Inode(it.inode)).chain(paths))
         };
-        let (mut sought, mut expired) = (BTreeSet::<InodeId>::new(), Vec::new());
+        let (mut sought, mut expired) = (BTreeSet::new(), Vec::new());
         for (position, &id) in ids.iter().enumerate().rev() {
             let lacked = lacked_by(id);
             let held = sought.difference(&lacked).copied();
-            let held = Vec::from_iter(held.filter(|&file| self.tree.snapshots.view_of(id, file).is_some()));
+            let held = Vec::from_iter(held.filter(|&file| self.tree.snapshot_has(id, file)));
             if !may_lack_any_file(id) {
                 held.iter().for_each(|file| _ = sought.remove(file));
             }

@@ -174,6 +174,23 @@ fn a_files_last_snapshot_stays_however_many_other_files_are_incomplete() {
 }
 
 #[test]
+fn the_last_snapshot_with_a_whole_file_of_that_name_stays_too() {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(catena_types::FormatLevel::NEWEST);
+    let run = rig.make(ROOT, "run", Kind::Directory);
+    rig.make(run, "checkpoint", Kind::File);
+    rig.call(B, schedule(ROOT, 2, Requester::ROOT)).unwrap();
+    rig.pass(INTERVAL / 4);
+    let whole = rig.snapshot_names(ROOT).remove(0);
+    rig.call(A, remove(run, "checkpoint", false)).unwrap();
+    rig.info(A, create(run, "checkpoint", NewInode { wants_ownership: true, ..new_inode(Kind::File) }));
+    rig.peer(A).behaviour = Behaviour::Silent;
+    rig.pass(INTERVAL * 5);
+    let names = Vec::from_iter(rig.volume.tree.snapshots.table.values().map(|it| &it.name));
+    assert!(names[0].ends_with(whole.as_bytes()) && names.len() == 3, "{names:?}");
+}
+
+#[test]
 fn a_schedule_keeps_its_oldest_snapshots_until_an_abandoned_chains_files_are_known() {
     let mut rig = Rig::with_snapshots();
     let owned = rig.make_owned(B, "file");
