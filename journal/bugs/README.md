@@ -10,17 +10,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [For a second after a writer closes a copy of its descriptor, other hosts' writes are not durable](closed-copy-lets-other-hosts-buffer.md) | lost data |
 | [On a large cluster, the writes of the last 22 s can be lost unnoticed if all their drives forget them](commit-counts-are-saved-late-on-a-large-cluster.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
-| [An append that a quota refuses makes a merge lose a synced write](refused-append-spoils-a-merge.md) | lost data |
-| [While dead chains await the operator, a schedule deletes the snapshots that could restore their files](schedule-deletes-snapshots-while-chains-are-down.md) | lost data |
-| [On a mount, a snapshot's deletion that has waited through a restore still deletes](snapshots-deletion-is-replayed-after-a-restore.md) | lost data |
 | [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [A killed process's write can land in some of its chunks only](killed-shared-write-skips-a-chunk.md) | wrong answer |
-| [After a merge, a snapshot's open files keep their old bytes](merge-leaves-snapshot-pages.md) | wrong answer |
 | [A shared write that gives `ENOSPC` can have stored one of its chunks](refused-shared-write-stores-a-part.md) | wrong answer |
-| [After a restore, a file that was half written at the backup syncs cleanly](restore-vouches-for-a-half-written-file.md) | wrong answer |
-| [A snapshot in which a file gives `EIO` counts as complete](snapshot-of-a-file-in-doubt-counts-as-complete.md) | wrong answer |
-| [`syncfs` succeeds on a file that lacks bytes, once another host has read it](syncfs-misses-a-recalled-file.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [A crash with thousands of modified mapped files hangs the mount](crash-with-many-modified-files-hangs-the-mount.md) | hang |
@@ -83,6 +76,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
 | [A sync in a read-only container clears another user's record of lost writes](read-only-bind-mount-clears-a-loss.md) | wrong answer |
+| [After a restore, a file that was half written at the backup syncs cleanly](restore-vouches-for-a-half-written-file.md) | wrong answer |
 | [A read that was slow to submit tore a chunk, or ended where the file never did](slow-submission-was-taken-for-finished.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |
@@ -173,6 +167,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`copy_file_range` was made twice, and undid another host's later write](copy-was-made-twice.md) | lost data |
 | [A core file was empty if another signal was pending](core-file-was-empty-beside-a-pending-signal.md) | lost data |
 | [Other hosts never heard of stores that a crash had dropped](crash-dropped-stores-unknown-to-other-hosts.md) | lost data |
+| [A remount or a crash forgot a refused last write, and the short save was published](crash-forgot-a-refused-write.md) | lost data |
 | [After a crash, the later parts of an asynchronous write were served alone](crash-let-later-parts-overwrite-records.md) | lost data |
 | [Ctrl-C dropped written text, and `close` succeeded](ctrl-c-dropped-written-text.md) | lost data |
 | [Python: Ctrl-C can hide the loss that a directory's rename reports](ctrl-c-hides-a-loss-below-a-renamed-directory.md) | lost data |
@@ -180,6 +175,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A damaged list of lost chunks counted as empty](damaged-list-of-lost-chunks-counted-as-empty.md) | lost data |
 | [A database that was open when the upgrade was finalised can lose commits](database-open-at-finalising-loses-commits.md) | lost data |
 | [A returning host undid another host's SQLite commits](descriptor-that-lost-a-lock-takes-more.md) | lost data |
+| [A directory's rename published an empty shard whose host had died in its `close`](directory-rename-skipped-a-proposal.md) | lost data |
 | [A drive that had changed places with another was given up](drive-that-changed-places-was-given-up.md) | lost data |
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
 | [An exit at the limit on threads lost writes in silence](exit-at-the-thread-limit-lost-writes.md) | lost data |
@@ -233,6 +229,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [On a busy host, one user's lost lock dropped every user's stores](lost-lock-dropped-everyones-stores.md) | lost data |
 | [A process that had lost its lock could change the files that the lock guarded](lost-lock-file-guards-nothing.md) | lost data |
 | [Lowering a size without the inode lock could raise it unrecorded](lowering-without-the-lock-could-raise-the-size.md) | lost data |
+| [With over 256 incomplete files, a schedule deleted a file's last whole snapshot](many-incomplete-files-hid-a-newer-one.md) | lost data |
 | [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |
 | [The members that noticed a lost write were evicted](member-that-noticed-a-lost-write-was-evicted.md) | lost data |
 | [Meta expired healthy hosts whose renewals were waiting in its own inbox](meta-blamed-hosts-for-its-own-backlog.md) | lost data |
@@ -258,6 +255,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Other hosts were not told of dropped writes if a grant overtook the owner's release](overtaken-release-hid-dropped-writes.md) | lost data |
 | [A host's own write called off a raise of the remembered size](own-write-called-off-a-raise.md) | lost data |
 | [The Python package could publish part of a file](package-has-gaps-around-signals-and-transactions.md) | lost data |
+| [The package's copy of an unreadable file emptied its destination](package-opened-an-unreadable-file.md) | lost data |
 | [Python: blocking a signal does not protect a save](packages-threads-take-blocked-signals.md) | lost data |
 | [In a PID namespace, no sync reported the bytes that a mapping had lost](pid-namespace-hid-bytes-lost-from-a-mapping.md) | lost data |
 | [Stores that an unlock had published vanished with no error](published-stores-vanish.md) | lost data |
@@ -272,9 +270,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a text file that was never closed lost its last writes at exit](python-unclosed-text-file-lost-its-end.md) | lost data |
 | [A sync through a read-only mount cleared a file's error](read-only-mount-clears-an-error.md) | lost data |
 | [A user who could only read a file cleared its loss](reader-cleared-a-loss.md) | lost data |
+| [An append that a quota refuses makes a merge lose a synced write](refused-append-spoils-a-merge.md) | lost data |
 | [A save whose last write was refused unseen was published](refused-last-write-was-published.md) | lost data |
 | [`shutil.move` published a short file whose rename had been refused](refused-rename-was-answered-by-copying.md) | lost data |
 | [A refused append through io_uring truncated the log](refused-ring-append-truncated-the-log.md) | lost data |
+| [A save whose last write was refused was published, if other bytes stood at its end](refused-slice-was-published.md) | lost data |
 | [A mapped array that met the quota read as zeros](refused-stores-read-as-zeros.md) | lost data |
 | [A remount during a failing long write erased other hosts' synced bytes](remount-forgot-a-failed-long-write.md) | lost data |
 | [A removal or a rename by a name that was not cached ignored a lost lock](removal-by-an-uncached-name-ignored-a-lost-lock.md) | lost data |
@@ -294,6 +294,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A backup whose last request was retried counted as two](retried-backup-counted-twice.md) | lost data |
 | [A chain that resumes from an older copy loses a fence, and the fenced write lands](rollback-loses-a-fence.md) | lost data |
 | [A schedule deleted the only snapshot that had a file's good version](schedule-deleted-a-files-last-good-snapshot.md) | lost data |
+| [While dead chains await the operator, a schedule deletes the snapshots that could restore their files](schedule-deletes-snapshots-while-chains-are-down.md) | lost data |
+| [A schedule deleted a checkpoint's last whole snapshot, if its job had removed it before saving again](schedule-sought-a-file-only-by-its-inode.md) | lost data |
 | [A scheduled snapshot failed a cut-off host's descriptors, and dropped its stores](schedule-took-a-cut-off-hosts-synced-files.md) | lost data |
 | [A search that missed a file on an abandoned chain ended the checks of syncs and renames](search-misses-a-file-on-an-abandoned-chain.md) | lost data |
 | [A repeated move between volumes published a file with dropped writes](second-move-published-a-file-with-dropped-writes.md) | lost data |
@@ -303,6 +305,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An append during a mount's upgrade replaced another host's record](size-raised-after-the-handover.md) | lost data |
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
 | [A snapshot omitted dropped writes without saying so](snapshot-omits-dropped-writes.md) | lost data |
+| [A snapshot took a save that the quota had cut short for complete](snapshot-took-a-refused-save-for-whole.md) | lost data |
+| [On a mount, a snapshot's deletion that has waited through a restore still deletes](snapshots-deletion-is-replayed-after-a-restore.md) | lost data |
 | [Three spellings of one rack counted as three failure domains](spellings-of-a-rack-counted-as-three.md) | lost data |
 | [A log's mirror was believed after the previous release had used the drive](stale-log-mirror-was-believed.md) | lost data |
 | [A meta standby kept log segments that etcd had lost](standby-kept-segments-that-etcd-lost.md) | lost data |
@@ -411,6 +415,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A mapping stays stale on a cut-off host whose mount can start no thread](mapping-stays-stale-without-threads.md) | wrong answer |
+| [After a merge, a snapshot's open files keep their old bytes](merge-leaves-snapshot-pages.md) | wrong answer |
 | [After a crash or an upgrade, the mount can write to a reader's memory outside its buffers](mount-writes-to-a-readers-memory.md) | wrong answer |
 | [A move between volumes can drop a change of owner or of extended attributes](move-between-volumes-drops-a-change-of-owner.md) | wrong answer |
 | [A new appender's `fsync` succeeded although earlier appends were lost](new-appenders-sync-hid-lost-appends.md) | wrong answer |
@@ -467,6 +472,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A write to a slice returned before its new size was announced](slice-returned-before-its-announcement.md) | wrong answer |
 | [An append that outlasted its lease was not announced to a new follower](slow-append-was-not-announced.md) | wrong answer |
 | [A slow raise of the remembered size could hide a smaller size that the kernel had learned since](slow-raise-hid-a-smaller-size.md) | wrong answer |
+| [A snapshot in which a file gives `EIO` counts as complete](snapshot-of-a-file-in-doubt-counts-as-complete.md) | wrong answer |
 | [`splice` ended early after another host's truncate had returned](splice-ended-early-after-a-truncate.md) | wrong answer |
 | [A read of over 16 MiB that reaches a bad chunk returns a short count](split-read-hides-a-later-error.md) | wrong answer |
 | [A supervisor that was short of cores paused a frozen mount's mappers too late](starved-supervisor-paused-too-late.md) | wrong answer |
@@ -480,6 +486,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A flipped bit on one member of etcd changes metadata silently](stored-metadata-has-no-checksum.md) | wrong answer |
 | [An asynchronous read can end inside a record that is appended after its submission](submitted-read-ends-inside-a-record.md) | wrong answer |
 | [After `catena trust`, a synced overwrite read as its old bytes](synced-overwrite-read-as-old-bytes-after-trust.md) | wrong answer |
+| [`syncfs` succeeds on a file that lacks bytes, once another host has read it](syncfs-misses-a-recalled-file.md) | wrong answer |
 | [`restore table` misses writes made after `min-copies` was lowered](table-restore-assumes-the-old-min-copies.md) | wrong answer |
 | [A truncate could be answered with the old size](truncate-answered-with-the-old-size.md) | wrong answer |
 | [Two mappings of one file on one host disagreed](two-mappings-on-one-host-disagree.md) | wrong answer |

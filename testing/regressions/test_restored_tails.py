@@ -2,7 +2,7 @@
 
 import os
 
-from harness import CHUNK, MIB, Lab, attempt, expect, read_file, write_file
+from harness import CHUNK, MIB, Lab, attempt, expect, known_issue, read_file, write_file
 from harness.older_copies import is_io_error
 from test_lasting_losses import restore, sync
 from test_restores import back_up
@@ -30,3 +30,17 @@ def test_a_file_that_its_writer_finished_after_the_backup_does_not_sync_cleanly_
     for name in failing:
         assert read_file(lab.path(1, name)) == b"a" * writes[name][0]
         sync(lab.path(1, name))
+
+
+@known_issue("restore-vouches-for-a-half-written-file")
+def test_a_half_written_file_that_was_read_before_the_backup_does_not_sync_cleanly(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("checkpoint")
+    os.write(file := os.open(here, os.O_WRONLY | os.O_CREAT), b"a" * MIB)
+    os.fsync(file)
+    assert read_file(there) == b"a" * MIB
+    back_up(lab)
+    os.write(file, b"a" * 5 * MIB)
+    os.close(file)
+    restore(lab)
+    expect(is_io_error(outcome := attempt(sync, there, seconds=60)), f"a sync gives {outcome!r}")

@@ -27,7 +27,7 @@ pub struct BackupTime {
     latest: Epoch,
     /// The write epochs that were in progress.
     open: BTreeMap<InodeId, Epoch>,
-    /// The files among those that a host was still writing.
+    /// The files among those that had an owner. An owner steps down when it closes its file, but a shared lease lingers.
     written: BTreeSet<InodeId>,
     /// Storage servers that record no changes in place may have run since.
     pub predates_records: bool,
@@ -47,7 +47,8 @@ impl BackupTime {
     /// `tree` is as the backup has it, and `latest` is the last epoch that was used before the backup began.
     pub fn of(tree: &Tree, latest: Epoch) -> Self {
         let open = tree.write_epochs.iter().map(|(&inode, it)| (inode, it.epoch)).collect();
-        let written = tree.write_epochs.keys().copied().filter(|&it| tree.is_being_written(it)).collect();
+        let written =
+            tree.writers.iter().map(|&(inode, _)| inode).filter(|it| tree.write_epochs[it].owned).collect();
         Self { latest, open, written, predates_records: !tree.format_level.allows(Feature::Doubts) }
     }
 
