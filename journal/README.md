@@ -167,6 +167,7 @@ that earlier entries use. These recur everywhere:
 | [Appends behind a checkpoint](appends-on-full-links.md) | Keeping appends moving while a checkpoint saturates every link |
 | [Long writes beside appends](long-writes.md) | Keeping an append from landing between the steps of a write |
 | [What limits shared appends](shared-append-limits.md) | Where the time goes when another host reads or writes a log |
+| [Tailed logs](tailed-logs.md) | One call and one commit for an append that hundreds of readers follow, and why a lone writer still waits for them |
 | [Dead appenders](dead-appenders.md) | Fencing one chain, and not all, when a log's writer dies |
 | [Logs that go on](logs-that-go-on.md) | Appending to a log after it has lost appends |
 | [Fair locks](fair-locks.md) | Keeping shared locks from starving an exclusive one, without a new deadlock |

@@ -1,7 +1,7 @@
 # What limits shared appends
 
 **Summary.** An append takes 0.035 ms while its host has the file to itself, and 2 to 2.8 ms once another host has it open. Each such append waits for one chain write and then one commit, and nothing is batched with it.
-Two rules demand that, and we found no small change that keeps both. So nothing was changed. This entry records where the time goes.
+Two rules demand that, and we found no small change that keeps both. So nothing was changed. This entry records where the time goes. [Tailed logs](tailed-logs.md) have since made each round cheaper.
 
 ## The profile
 

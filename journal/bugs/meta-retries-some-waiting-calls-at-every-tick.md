@@ -6,7 +6,7 @@
 
 - A queue whose reason has ended is served in one turn of the volume's lock. That is linear, but has no bound.
 - Calls that wait for room, for a snapshot or for silent hosts are attempted at every tick, and every queue is swept twice a second.
-- A call on a followed file walks its followers, and an append walks the backlog.
+- An append walks the backlog while that is late, and a new follower walks the file's writers. Other appends and reads [no longer walk the followers or the backlog](../tailed-logs.md).
 
 **Found by.** Reading, while the crowds' tests were written.
 

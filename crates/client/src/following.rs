@@ -32,7 +32,9 @@ pub(crate) type RaiseSize = dyn Fn(InodeId, SizeNotice) + Send + Sync;
 /// What a follower is told of another client's change to the size.
 #[derive(Clone, Copy)]
 pub struct SizeNotice<'notice> {
-    /// The follower must fetch the size, unless this gives one. That size is of buffered writes, which a fetch would wait for.
+    /// A size that needs no fetch. It is given only until this client hears a later one, which may be smaller. So ask at the last moment.
+    pub published_size: &'notice dyn Fn() -> Option<u64>,
+    /// Otherwise the follower must fetch the size, or only the published size if this gives one. That size is of buffered writes, which a fetch would wait for.
     /// It is given only until this client truncates the file, so ask at the last moment.
     pub buffered_size: &'notice dyn Fn() -> Option<u64>,
     /// Meta knows that the file has been shortened since the follower last had to fetch the size.
@@ -144,6 +146,14 @@ impl State {
     }
 }
 
+/// Makes a call to meta that may wait for a round of notices.
+pub(crate) fn announcing<T>(state: &mut Guard<'_>, call: impl FnOnce(&mut Guard<'_>) -> T) -> T {
+    state.following.announcers += 1;
+    let outcome = call(state);
+    state.following.announcers -= 1;
+    outcome
+}
+
 impl Client {
     /// Has `raise_size` called, on a thread that holds no locks, when another client has changed the size of a file that
     /// this one follows. That client's call waits for it. Only the first callback is kept.
@@ -222,7 +232,7 @@ impl Client {
         self.core.inodes.get(inode)?.state.lock().followed_size()
     }
 
-    /// Whether a call of this client is waiting for a round of notices.
+    /// Whether a call of this client may be waiting for a round of notices.
     pub fn is_announcing(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().following.announcers > 0)
     }
@@ -325,10 +335,7 @@ impl Core {
         }
         let announced = (state.lease_generation, state.attributes.size.max(end.unwrap_or(0)));
         let operation = Operation::AnnounceSize { inode: inode.id, end: end.map(|_| announced.1) };
-        state.following.announcers += 1;
-        let outcome = self.ask_for_info(inode, state, operation, None);
-        state.following.announcers -= 1;
-        match outcome {
+        match announcing(state, |state| self.ask_for_info(inode, state, operation, None)) {
             Ok(_) => state.following.announced = state.following.announced.max(announced),
             Err(_) => self.announce_size_soon(inode, state),
         }
@@ -356,7 +363,7 @@ impl Core {
         &self,
         inode: &Inode,
         query: Serial,
-        buffered_size: Option<u64>,
+        (published_size, buffered_size): (Option<u64>, Option<u64>),
         was_cut: bool,
     ) {
         let follows = || inode.state.lock().following.handles > 0;
@@ -364,7 +371,9 @@ impl Core {
             if let Some(raise_size) = self.raise_size.get() {
                 let buffered_size =
                     &|| buffered_size.filter(|_| inode.state.lock().following.resized < query);
-                raise_size(inode.id, SizeNotice { buffered_size, was_cut });
+                let published_size =
+                    &|| published_size.filter(|_| inode.state.lock().following.described < query);
+                raise_size(inode.id, SizeNotice { published_size, buffered_size, was_cut });
                 break;
             }
             thread::sleep(CALLBACK_POLL_INTERVAL);

@@ -566,6 +566,7 @@ mod tests {
             is_executed: false,
             rewritten_size: 0,
             unconfirmed_from: None,
+            only_appended_since: None,
             last_write: None,
         }
     }

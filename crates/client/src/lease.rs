@@ -395,8 +395,8 @@ impl LeaseHolder for Core {
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
             Notice::QueryLocks { serial, .. } => _ = core.confirm_locks(&inode, serial),
             Notice::QueryOpens { serial, purpose, .. } => core.report_opens(&inode, serial, purpose),
-            Notice::SizeChanged { serial, buffered_size, was_cut, .. } => {
-                core.answer_size_notice(&inode, serial, buffered_size, was_cut);
+            Notice::SizeChanged { serial, buffered_size, published_size, was_cut, .. } => {
+                core.answer_size_notice(&inode, serial, (published_size, buffered_size), was_cut);
                 drop(unanswered);
             }
             Notice::QuerySize { serial, .. } => {

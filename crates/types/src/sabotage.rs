@@ -14,7 +14,7 @@ macro_rules! bugs {
 
         impl Bug {
     /// Those that a test of a chain, of the planner or of a volume plants for itself.
-    pub const FOR_MODEL_TESTS: &[Self] = &[Self::StagedFenceIgnored, Self::SharedLocksOvertake, Self::SharedLocksPauseForEver, Self::SilentChainTakenForStopped, Self::LastPromisesNotAwaited, Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
+    pub const FOR_MODEL_TESTS: &[Self] = &[Self::AppendOvertakesFollowers, Self::UnsavedSizeTold, Self::AppendOvertakesClaims, Self::StagedFenceIgnored, Self::SharedLocksOvertake, Self::SharedLocksPauseForEver, Self::SilentChainTakenForStopped, Self::LastPromisesNotAwaited, Self::SpentRoomForgotten, Self::RoomOfferedTwice, Self::FreeSpaceSummed, Self::RepairTakesReserve, Self::OutageUnderstated];
 
             pub const ALL: &[Self] = &[$(Self::$name,)*];
         }
@@ -136,6 +136,12 @@ bugs! {
     OrphanJudgedWithoutHolder,
     /// A damaged orphan is dropped because some drive lacks it, although that drive may have missed writes.
     OrphanDroppedOnAnyWord,
+    /// An append returns once the followers have the records before it.
+    AppendOvertakesFollowers,
+    /// A new leader takes an append for announced before every session has said what it follows.
+    AppendOvertakesClaims,
+    /// A follower is given a size that a failover may take back.
+    UnsavedSizeTold,
     /// A block's check is linear, as a CRC is.
     LinearCheck,
     /// A block's check does not depend on its chunk and its number.

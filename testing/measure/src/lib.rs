@@ -3,6 +3,7 @@
 mod hot_clients;
 mod loaders;
 mod resync;
+mod tailed_log;
 mod takeover;
 mod volumes;
 
@@ -17,6 +18,8 @@ pub enum Command {
     Loaders(Box<loaders::Rig>),
     /// Measure repair on labs whose drives are throttled
     Resync(resync::Arguments),
+    /// Append to one log from many clients, while others tail it
+    TailedLog(tailed_log::Arguments),
     /// Measure how long calls wait when a client hands over or dies during a checkpoint
     Takeover(takeover::Arguments),
     /// Measure the metadata service of a running lab that has etcd
@@ -29,6 +32,7 @@ pub fn run(command: Command, binary: &Path) -> anyhow::Result<()> {
         Command::HotClients(arguments) => hot_clients::run(arguments, binary),
         Command::Loaders(rig) => loaders::run(*rig),
         Command::Resync(arguments) => resync::run(arguments, binary),
+        Command::TailedLog(arguments) => tailed_log::run(&arguments, binary),
         Command::Takeover(arguments) => takeover::run(arguments, binary),
         Command::Volumes(arguments) => volumes::run(arguments, binary),
     }

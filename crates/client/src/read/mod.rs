@@ -22,6 +22,7 @@ use bytes::Bytes;
 use catena_types::{Buffer, Moment};
 use catena_wire::meta::{LeaseMode, Operation, Unsynced, Want};
 
+use self::growing::KnownSize;
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
 use crate::data_cache::{CachedRead, ReadKind};
@@ -198,7 +199,7 @@ impl Core {
         let (wanted, lease_generation) =
             (offset..offset.saturating_add(into.len() as u64), state.lease_generation);
         let mut known_size = self.size_for_read(&file.inode, state, &wanted)?;
-        while let Some(size) = known_size {
+        while let Some(before @ KnownSize { size, .. }) = known_size {
             let length = wanted.end.min(size).saturating_sub(offset) as usize;
             self.read_leased(file, state, offset..offset + length as u64, &mut into[..length])?;
             if state.lease_generation != lease_generation {
@@ -209,10 +210,10 @@ impl Core {
             if is_cut_short {
                 known_size = self.size_after_fetch(&file.inode, state, &wanted, size)?;
             }
-            if known_size == Some(size) {
+            if known_size.is_some_and(|after| before.still_ends_a_read(after)) {
                 return Ok(Some(length));
             }
-            if let Some(size) = known_size
+            if let Some(KnownSize { size, .. }) = known_size
                 && let Some(length) = self.read_growing(&file.inode, state, offset, size, into)?
             {
                 return Ok(Some(length));
@@ -228,12 +229,9 @@ impl Core {
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         wanted: &Range<u64>,
-    ) -> Result<Option<u64>> {
-        if !state.is_shared() {
-            return Ok(Some(state.attributes.size));
-        }
-        if wanted.end <= state.attributes.size && !touches_hole(&state.layout, wanted) {
-            return Ok(Some(state.attributes.size));
+    ) -> Result<Option<KnownSize>> {
+        if !state.is_shared() || wanted.end <= state.attributes.size && !touches_hole(&state.layout, wanted) {
+            return Ok(Some(KnownSize::cached(state.attributes.size)));
         }
         let lease_generation = state.lease_generation;
         state.locating_readers += 1;
@@ -248,7 +246,7 @@ impl Core {
                 if state.lease_generation == lease_generation =>
             {
                 state.layout.overlay(layout);
-                Ok(Some(info.attributes.size))
+                Ok(Some(KnownSize::of(&info)))
             }
             _ => Ok(None),
         }
@@ -262,14 +260,14 @@ impl Core {
         state: &mut Guard<'_>,
         wanted: &Range<u64>,
         size: u64,
-    ) -> Result<Option<u64>> {
+    ) -> Result<Option<KnownSize>> {
         if !state.is_shared() || !state.is_giving_up_mode {
             return self.size_for_read(inode, state, wanted);
         }
         let lease_generation = state.lease_generation;
-        let latest = self.acquire(inode, state, Want::Status, None)?.attributes.size;
+        let latest = KnownSize::of(&*self.acquire(inode, state, Want::Status, None)?);
         let is_layout_enough =
-            latest == size || !touches_hole(&state.layout, &(wanted.start..wanted.end.min(latest)));
+            latest.size == size || !touches_hole(&state.layout, &(wanted.start..wanted.end.min(latest.size)));
         Ok((state.lease_generation == lease_generation && is_layout_enough).then_some(latest))
     }
 

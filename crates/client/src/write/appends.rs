@@ -16,41 +16,53 @@ use super::direct_appends::MIN_DIRECT_BYTES;
 use super::pending_appends::Record;
 use crate::budget::Credit;
 use crate::client::Core;
+use crate::following::announcing;
 use crate::inode::{Guard, Inode};
 use crate::{Error, Result};
 
 /// What a record costs besides its bytes.
 const OVERHEAD_BYTES: usize = 256;
 
+/// The outcome of an append.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Appended {
+    /// Zero if the append has returned early.
+    pub offset: u64,
+    /// Meta has waited for the file's followers.
+    pub is_announced: bool,
+}
+
+impl Appended {
+    fn of(reply: &Reply) -> Option<Self> {
+        let &Reply::Appended { offset, is_announced } = reply else { return None };
+        Some(Self { offset, is_announced })
+    }
+}
+
 impl Core {
-    /// Returns the record's offset. With `may_return_early` it may instead return 0, before the record is durable.
+    /// With `may_return_early` this may return before the record is durable.
     pub(super) fn append_shared(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         state: &mut Guard<'_>,
         bytes: &[u8],
         may_return_early: bool,
-    ) -> Result<u64> {
+    ) -> Result<Appended> {
         state.shared.last_used = Moment::now();
         if bytes.len() >= MIN_DIRECT_BYTES {
-            return self.append_directly(
-                inode,
-                state,
-                || catena_types::Buffer::copy_of(bytes).freeze(),
-                may_return_early,
-                None,
-            );
+            let copy = || catena_types::Buffer::copy_of(bytes).freeze();
+            let offset = self.append_directly(inode, state, copy, may_return_early, None)?;
+            return Ok(Appended { offset, is_announced: false });
         }
-        match may_return_early
-            .then(|| self.writes.append_budget.try_take(bytes.len() + OVERHEAD_BYTES))
-            .flatten()
-        {
-            Some(credit) => self.append_as_pending(inode, state, bytes, Arc::new(credit)).map(|()| 0),
+        let credit =
+            may_return_early.then(|| self.writes.append_budget.try_take(bytes.len() + OVERHEAD_BYTES));
+        announcing(state, |state| match credit.flatten() {
+            Some(credit) => self.append_as_pending(inode, state, bytes, Arc::new(credit)),
             None => self.append_durably(inode, state, bytes),
-        }
+        })
     }
 
-    fn append_durably(&self, inode: &Inode, state: &mut Guard<'_>, bytes: &[u8]) -> Result<u64> {
+    fn append_durably(&self, inode: &Inode, state: &mut Guard<'_>, bytes: &[u8]) -> Result<Appended> {
         // The record must not land if one of this writer's earlier records is lost.
         let errors = state.errors.counts();
         self.await_appends(inode, state)?;
@@ -58,10 +70,7 @@ impl Core {
             let operation = Operation::Append { inode: inode.id, bytes: Bytes::copy_from_slice(bytes) };
             inode.session.call_checking(Vec::new(), operation, || inode.check_writes_since(&errors))
         };
-        match Guard::unlocked(state, append)?.0 {
-            Reply::Appended { offset } => Ok(offset),
-            _ => Err(Error::unexpected_reply()),
-        }
+        Appended::of(&Guard::unlocked(state, append)?.0).ok_or_else(Error::unexpected_reply)
     }
 
     fn append_as_pending(
@@ -70,7 +79,7 @@ impl Core {
         state: &mut Guard<'_>,
         bytes: &[u8],
         credit: Arc<Credit>,
-    ) -> Result<()> {
+    ) -> Result<Appended> {
         let earlier = state.pending_appends.for_append();
         let (oldest, errors) = (earlier.oldest, state.errors.counts());
         Guard::unlocked(state, || {
@@ -82,7 +91,9 @@ impl Core {
             };
             let operation = Operation::OrderAppend { inode: inode.id, bytes, oldest_pending: oldest };
             let check = || inode.check_writes_since(&errors);
-            inode.session.call_until(&record.ticket, Vec::new(), operation, check, add_pending).map(drop)
+            let reply =
+                inode.session.call_until(&record.ticket, Vec::new(), operation, check, add_pending)?;
+            Ok(Appended::of(&reply).unwrap_or_default())
         })
     }
 

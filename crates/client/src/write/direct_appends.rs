@@ -168,7 +168,7 @@ fn withdraw(inode: &Inode, ticket: &Ticket, serial: Serial, length: usize) -> Re
         caller_waits: true,
     };
     match inode.session.withdraw(ticket, operation) {
-        Ok(Reply::Appended { offset }) => Ok(offset),
+        Ok(Reply::Appended { offset, .. }) => Ok(offset),
         Ok(_) => Err(meta::Error::Unfinished.into()),
         Err(error) if error.is(meta::Error::Withdrawn) => {
             forget_record(inode, serial);
@@ -256,7 +256,7 @@ impl DirectAppend {
                         silence_timeout *= 2;
                     }
                 }
-                Reply::Appended { offset } => return Ok(offset),
+                Reply::Appended { offset, .. } => return Ok(offset),
                 _ => return Err(Error::unexpected_reply()),
             }
         }

@@ -291,6 +291,8 @@ struct Write<'caller> {
     has_asked_for_trim: bool,
     /// It is an append through a handle that has reported a passing failure.
     resumes_a_log: bool,
+    /// It is an append, whose answer has waited for the file's followers.
+    is_announced: bool,
 }
 
 impl Write<'_> {
@@ -357,6 +359,7 @@ impl Core {
             recalls: 0,
             has_asked_for_trim: false,
             resumes_a_log,
+            is_announced: false,
         };
         let outcome = self.attempt_until_written(state, &mut write);
         let has_begun = write.bytes.len() < bytes.len() || write.progress.has_begun();
@@ -376,7 +379,9 @@ impl Core {
         let end = write.position.offset().map(|offset| offset + write.bytes.len() as u64);
         let size = state.attributes.size;
         state.long_writes.record_step(end, size);
-        self.announce_size(&file.inode, state, end);
+        if !write.is_announced {
+            self.announce_size(&file.inode, state, end);
+        }
         Ok(offset)
     }
 
@@ -457,8 +462,10 @@ impl Core {
             }
             None => {
                 let may_return_early = matches!(write.position, Position::AnyEnd) && !write.is_synchronous();
-                let offset = self.append_shared(inode, state, bytes, may_return_early);
-                offset.and_then(|offset| state.try_save().map(|()| Some(offset)))
+                self.append_shared(inode, state, bytes, may_return_early).and_then(|appended| {
+                    write.is_announced = appended.is_announced;
+                    state.try_save().map(|()| Some(appended.offset))
+                })
             }
         };
         match outcome {

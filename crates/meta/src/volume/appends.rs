@@ -61,6 +61,8 @@ pub struct Backlog {
     /// In order, once complete. The first few may be in the file's job.
     records: VecDeque<Record>,
     cost_bytes: usize,
+    /// Those of `records` that are acknowledged. Each read of the file's end asks for the first.
+    acknowledged: BTreeSet<(Serial, Key)>,
     /// Writers may hold records that an earlier leader acknowledged.
     is_incomplete: bool,
     /// The group that marks the file in `Tree::appending`.
@@ -86,7 +88,21 @@ pub(super) struct Record {
     direct_length: Option<u64>,
 }
 
+impl Backlog {
+    /// Acknowledges the records that are picked.
+    fn acknowledge(&mut self, is_picked: impl Fn(&Record) -> bool) {
+        for record in self.records.iter_mut().filter(|record| is_picked(record)) {
+            record.is_acknowledged = true;
+            self.acknowledged.insert(record.place());
+        }
+    }
+}
+
 impl Record {
+    fn place(&self) -> (Serial, Key) {
+        (self.serial, (self.client, self.sequence))
+    }
+
     fn length(&self) -> u64 {
         self.direct_length.unwrap_or(self.bytes.len() as u64)
     }
@@ -137,14 +153,14 @@ impl Backlogs {
 
     /// For a call that nobody waits for any more. Later calls then wait for its record, and cannot be overtaken by it.
     pub fn acknowledge_call(&mut self, inode: InodeId, client: ClientId, sequence: u64) {
-        let records = self.files.get_mut(&inode).into_iter().flat_map(|backlog| &mut backlog.records);
-        records.for_each(|it| it.is_acknowledged |= (it.client, it.sequence) == (client, sequence));
+        if let Some(backlog) = self.files.get_mut(&inode) {
+            backlog.acknowledge(|it| (it.client, it.sequence) == (client, sequence));
+        }
     }
 
     /// As [`Self::acknowledge_call`], for all the calls of a session that has expired or ended.
     pub fn acknowledge_session(&mut self, client: ClientId) {
-        let records = self.files.values_mut().flat_map(|backlog| &mut backlog.records);
-        records.for_each(|record| record.is_acknowledged |= record.client == client);
+        self.files.values_mut().for_each(|backlog| backlog.acknowledge(|record| record.client == client));
     }
 
     pub fn gate_of_order(&self, inode: InodeId) -> Gate {
@@ -245,9 +261,11 @@ impl Volume {
             records.take_while(is_earlier).any(|it| it.client == client && it.direct_length.is_some())
         };
         let is_order = matches!(waiter.operation, Operation::OrderAppend { .. });
+        // A follower is given only durable sizes, so beside one the caller would wait for the record anyway.
+        let is_alone = !self.may_have_other_writer(inode, client) && !self.has_other_follower(inode, client);
         let may_return = is_order
             && !self.tree.is_end_overwritable(inode)
-            && (!self.may_have_other_writer(inode, client) || (self.is_late(inode) && !has_large_record()));
+            && (is_alone || (self.is_late(inode) && !has_large_record()));
         let records = self.backlogs.get_mut(&inode).filter(|_| may_return).map(|it| it.records.iter_mut());
         let record = records.and_then(|mut it| it.rfind(|it| (it.client, it.sequence) == (client, sequence)));
         let Some(record) = record.filter(|record| !record.is_acknowledged) else {
@@ -255,7 +273,8 @@ impl Volume {
             return Err(AttemptError::Queue(inode, Reason::OwnRecord { is_order }));
         };
         (record.is_acknowledged, record.caller_waits) = (true, false);
-        let serial = record.serial;
+        let (serial, place) = (record.serial, record.place());
+        self.backlogs.get_mut(&inode).map(|backlog| backlog.acknowledged.insert(place));
         self.record_early_append(inode, client, serial);
         Ok(Reply::Ordered(Ordered { serial, durable_below: self.durable_below(inode) }))
     }
@@ -376,9 +395,8 @@ impl Volume {
     /// Succeeds once the file holds every record that had been acknowledged by `serial`.
     pub(super) fn await_appends(&mut self, inode: InodeId, serial: Serial) -> Attempt {
         self.complete_backlog(inode)?;
-        let mut records = self.backlogs.get(&inode).into_iter().flat_map(|backlog| &backlog.records);
-        let first = records.find(|record| record.is_acknowledged);
-        if first.is_some_and(|first| first.serial <= serial) {
+        let first = self.backlogs.get(&inode).and_then(|backlog| backlog.acknowledged.first());
+        if first.is_some_and(|&(first, _)| first <= serial) {
             Err(AttemptError::Queue(inode, Reason::EarlierRecords))
         } else {
             Ok(())
@@ -488,7 +506,7 @@ impl Volume {
                 let _ = self.complete_backlog(inode);
             }
             let backlog = &self.backlogs[&inode];
-            let has_waiting_appends = backlog.records.iter().any(|record| !record.is_acknowledged);
+            let has_waiting_appends = backlog.acknowledged.len() < backlog.records.len();
             let is_durable = backlog.committing.back().is_none_or(|(gate, _)| *gate <= self.journal.passed());
             if self.backlogs.is_pending(inode) {
                 self.backlogs.schedule(inode);
@@ -673,6 +691,7 @@ impl Volume {
         if let Some(length) = record.direct_length {
             backlog.direct.insert((record.client, record.sequence), record.serial, length);
         }
+        backlog.acknowledged.extend(record.is_acknowledged.then(|| record.place()));
         backlog.records.push_back(record);
     }
 
@@ -699,6 +718,7 @@ impl Volume {
     fn uncount(&mut self, inode: InodeId, record: &Record) {
         let backlog = self.backlogs.files.entry(inode).or_default();
         backlog.direct.remove((record.client, record.sequence));
+        backlog.acknowledged.remove(&record.place());
         backlog.cost_bytes -= record.cost_bytes();
         self.backlogs.cost_bytes -= record.cost_bytes();
         self.room.finish_append(inode, record.length());

@@ -102,7 +102,10 @@ impl Volume {
     /// Makes every copy of a call fail, unless the call has taken effect.
     fn withdraw(&mut self, client: ClientId, sequence: u64, operation: &Operation) {
         let error = match operation {
-            _ if self.tree.outcomes.contains_key(&(client, sequence)) => return,
+            _ if self.tree.outcomes.contains_key(&(client, sequence)) => {
+                self.session(client).withdrawn.insert(sequence);
+                return;
+            }
             _ if !self.session(client).backlogged.contains(&sequence) => Error::Withdrawn,
             Operation::Append { inode, .. } | Operation::OrderAppend { inode, .. } => {
                 self.backlogs.acknowledge_call(*inode, client, sequence);
@@ -254,6 +257,14 @@ impl Volume {
                 Operation::ResumeWriting { inode, .. } | Operation::SetWriter { inode, is_writer: true, .. },
                 Ok(_),
             ) => self.journal.gate_of_inode(*inode),
+            // These have waited for the followers, and a busy log has later changes to commit by then.
+            (&Operation::AwaitFollowers { inode, size }, Ok(_)) if size <= self.durable_size(inode) => {
+                Gate::default()
+            }
+            (
+                &Operation::Append { inode, .. } | &Operation::OrderAppend { inode, .. },
+                &Ok(Reply::Appended { offset, .. }),
+            ) if offset < self.durable_size(inode) => Gate::default(),
             (Operation::AwaitFollowers { inode, .. }, Ok(_)) => self.journal.gate_of_inode(*inode),
             (Operation::RequestQuota { .. } | Operation::SetWriter { is_writer: false, .. }, Ok(_)) => {
                 Gate::default()
@@ -558,7 +569,15 @@ impl Volume {
                 Err(Error::Withdrawn.into())
             }
             (_, Outcome::Lost(loss)) => Err(Error::from(loss).into()),
-            (_, Outcome::Appended { offset }) => Ok(Reply::Appended { offset }),
+            (
+                Operation::Append { inode, bytes } | Operation::OrderAppend { inode, bytes, .. },
+                Outcome::Appended { offset },
+            ) => {
+                let is_announced =
+                    self.announce_append(waiter, *inode, offset..offset + bytes.len() as u64)?;
+                Ok(Reply::Appended { offset, is_announced })
+            }
+            (_, Outcome::Appended { offset }) => Ok(Reply::Appended { offset, is_announced: false }),
             _ => Ok(Reply::Done),
         }
     }

@@ -7,8 +7,11 @@
 //! A follower fetches the size, which has buffered writes published. So for writes under range leases the notice has the
 //! size, and the round serves only the announcements within that size.
 //!
+//! An append that meta writes is announced by meta itself: its answer [waits](Volume::announce_append) until the followers have
+//! its end. A crowd's appends thus take one call each, and share their rounds.
+//!
 //! A writer can die before it has announced. So meta itself starts a round for the followers that still lack a size which was
-//! published [`ANNOUNCEMENT_DUE`] ago. They fetch only the published size, which takes no lease from any writer.
+//! published [`ANNOUNCEMENT_DUE`] ago. The notices of such a round have the durable size, so the followers need fetch none.
 //!
 //! A size is published before the followers have it. So a client that is about to show it to a program
 //! [waits for them](Volume::await_followers) too. Otherwise a later call on a follower's host could end at the old size.
@@ -23,11 +26,14 @@
 //! Nothing here is stored. Followers say so in their claims.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
+use catena_types::sabotage::Bug;
 use catena_types::{CHUNK_BYTES, ClientId, InodeId, Moment};
 use catena_wire::meta::{Notice, Serial};
 
+use super::follower_set::FollowerSet;
 use super::journal::Gate;
 use super::leases::Right;
 use super::queues::Reason;
@@ -49,7 +55,7 @@ pub struct Growth {
 #[derive(Debug, Default)]
 pub struct Followers {
     /// Empty only until the calls that waited for the last follower have been attempted.
-    clients: BTreeMap<ClientId, Follower>,
+    clients: FollowerSet,
     /// The writers that know that another client follows, and the queries that will tell the rest.
     informed: BTreeSet<ClientId>,
     queries: BTreeMap<ClientId, Serial>,
@@ -75,16 +81,6 @@ impl Followers {
             self.finished = self.round;
         }
     }
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Follower {
-    /// The latest serial at the time when it last said that it follows.
-    since: Serial,
-    /// Its kernel has at least this size, or gets it before the `open` that made it a follower returns.
-    size: u64,
-    /// The file has been shortened since it was last told to fetch the size.
-    was_cut: bool,
 }
 
 /// A [`Notice::SizeChanged`] that a client has yet to answer.
@@ -114,7 +110,7 @@ impl Volume {
     }
 
     pub(super) fn has_other_follower(&self, inode: InodeId, client: ClientId) -> bool {
-        self.followers.get(&inode).is_some_and(|it| it.clients.keys().any(|&other| other != client))
+        self.followers.get(&inode).is_some_and(|it| it.clients.all().any(|other| other != client))
     }
 
     fn may_have_unknown_followers(&self, inode: InodeId) -> bool {
@@ -123,6 +119,10 @@ impl Volume {
 
     fn published_size(&self, inode: InodeId) -> u64 {
         self.tree.file(inode).map_or(0, |file| file.record.size)
+    }
+
+    pub(super) fn durable_size(&self, inode: InodeId) -> u64 {
+        self.journal.durable_size(inode, self.published_size(inode))
     }
 
     /// For a client that holds the inode, and has missed no change to its size or is about to fetch it.
@@ -138,7 +138,7 @@ impl Volume {
         let (since, followers) = (Serial(self.serial), self.followers.entry(inode).or_default());
         followers.told_beside.remove(&client);
         followers.rewritten_size.get_or_insert(published_size);
-        followers.clients.entry(client).or_insert(Follower { since, size, was_cut: false }).since = since;
+        followers.clients.add(client, since, size);
         // The last leader may have ended before it could tell this follower.
         if size < published_size && self.tree.write_epochs.contains_key(&inode) {
             self.record_growth(inode);
@@ -154,11 +154,9 @@ impl Volume {
             followers.rewritten_size = followers.rewritten_size.min(Some(size));
             followers.cut_from = Some(published_size);
         }
-        let is_shorter = size < published_size.max(followers.buffered_size);
-        followers.clients.values_mut().for_each(|it| it.was_cut |= is_shorter);
+        followers.clients.cut(size, size < published_size.max(followers.buffered_size));
         followers.round.size = followers.round.size.min(size);
         followers.buffered_size = followers.buffered_size.min(size);
-        followers.clients.values_mut().for_each(|it| it.size = it.size.min(size));
     }
 
     /// Call before a commit that has replaced bytes gives the file this size. Only an owner writes across the end of a file.
@@ -232,11 +230,10 @@ impl Volume {
     pub(super) fn announce_size(&mut self, waiter: &Waiter, inode: InodeId, end: Option<u64>) -> Attempt {
         let client = waiter.client;
         self.followers.get_mut(&inode).into_iter().for_each(|it| _ = it.announcers.remove(&client));
-        let must_be_told =
-            |(&other, it): (&ClientId, &Follower)| other != client && end.is_none_or(|end| it.size < end);
+        let least = self.least_followed_size(inode, Some(client));
         if self.may_have_unknown_followers(inode) {
             return Err(AttemptError::Queue(inode, Reason::Claims));
-        } else if !self.followers.get(&inode).is_some_and(|it| it.clients.iter().any(must_be_told)) {
+        } else if least.is_none_or(|least| end.is_some_and(|end| end <= least)) {
             return Ok(());
         }
         let buffered_end = end.filter(|&end| self.is_buffered(inode, end));
@@ -266,8 +263,8 @@ impl Volume {
         let skipped = (announcers.len() == 1).then_some(client);
         let buffered_size = is_buffered.then_some(followers.buffered_size);
         let round = Round { serial, size: buffered_size.unwrap_or(size), skipped, is_buffered };
-        let told = Vec::from_iter(followers.clients.keys().copied().filter(|&it| Some(it) != skipped));
-        self.tell_followers(inode, round, told, buffered_size);
+        let told = Vec::from_iter(followers.clients.all().filter(|&it| Some(it) != skipped));
+        self.tell_followers(inode, round, told, (None, buffered_size));
     }
 
     fn tell_followers(
@@ -275,7 +272,7 @@ impl Volume {
         inode: InodeId,
         round: Round,
         told: Vec<ClientId>,
-        buffered_size: Option<u64>,
+        (published_size, buffered_size): (Option<u64>, Option<u64>),
     ) {
         let (serial, notice) = (round.serial, SizeNotice { sent: self.now.moment, inherited: None });
         let followers = self.followers.entry(inode).or_default();
@@ -284,20 +281,19 @@ impl Volume {
         followers.told_beside.clear();
         for follower in told {
             self.await_size(inode, follower, notice);
-            let known = self.followers.get_mut(&inode).and_then(|it| it.clients.get_mut(&follower));
-            let was_cut = buffered_size.is_none() && known.is_some_and(|it| std::mem::take(&mut it.was_cut));
+            let followers = self.followers.get_mut(&inode).filter(|_| buffered_size.is_none());
+            let was_cut = followers.is_some_and(|it| it.clients.take_cut(follower));
             self.notify(
                 follower,
                 Gate::default(),
-                Notice::SizeChanged { inode, serial, buffered_size, was_cut },
+                Notice::SizeChanged { inode, serial, buffered_size, was_cut, published_size },
             );
         }
     }
 
     /// The followers that are not known to have `size`.
     fn followers_behind(&self, inode: InodeId, size: u64) -> impl Iterator<Item = ClientId> {
-        let followers = self.followers.get(&inode).into_iter().flat_map(|it| &it.clients);
-        followers.filter(move |(_, it)| it.size < size).map(|(&client, _)| client)
+        self.followers.get(&inode).into_iter().flat_map(move |it| it.clients.behind(size))
     }
 
     /// Call after each change to the file's record.
@@ -324,20 +320,41 @@ impl Volume {
         }
     }
 
-    /// Starts a round for the followers that lack the published size, if any lacks `needed`. None may be in progress.
+    /// Starts a round for the followers that lack the durable size, if any lacks `needed`. None may be in progress.
+    ///
+    /// A busy log always has a later size that is still being committed, so the round waits only for `needed` to be durable.
     fn tell_published_size(&mut self, inode: InodeId, needed: u64) {
-        let size = self.published_size(inode);
-        if self.followers_behind(inode, needed.min(size)).next().is_some() {
-            let told = Vec::from_iter(self.followers_behind(inode, size));
-            let round = Round { serial: self.next_serial(), size, skipped: None, is_buffered: true };
-            self.tell_followers(inode, round, told, Some(0));
+        let needed = needed.min(self.published_size(inode));
+        let size =
+            if Bug::UnsavedSizeTold.is_on() { self.published_size(inode) } else { self.durable_size(inode) };
+        if self.followers_behind(inode, needed).next().is_none() {
+            return;
+        } else if size < needed {
+            let least = self.unsaved_sizes.entry(inode).or_insert(needed);
+            *least = needed.min(*least);
+            return;
+        }
+        let (serial, told) = (self.next_serial(), Vec::from_iter(self.followers_behind(inode, size)));
+        self.tell_followers(
+            inode,
+            Round { serial, size, skipped: None, is_buffered: true },
+            told,
+            (Some(size), Some(0)),
+        );
+    }
+
+    /// Call after each commit. The end of a round that is in progress wakes the calls that need another.
+    pub(super) fn tell_saved_sizes(&mut self) {
+        for (inode, needed) in std::mem::take(&mut self.unsaved_sizes) {
+            if self.followers.get(&inode).is_some_and(|it| it.awaited.is_empty()) {
+                self.tell_published_size(inode, needed);
+            }
         }
     }
 
     /// The smallest size that the kernel of a follower other than `except` may have.
     fn least_followed_size(&self, inode: InodeId, except: Option<ClientId>) -> Option<u64> {
-        let others = self.followers.get(&inode)?.clients.iter().filter(|&(&it, _)| Some(it) != except);
-        others.map(|(_, follower)| follower.size).min()
+        self.followers.get(&inode)?.clients.least_size(except)
     }
 
     /// See [`catena_wire::meta::InodeInfo::unconfirmed_from`].
@@ -394,9 +411,31 @@ impl Volume {
         for follower in Vec::from_iter(self.followers_behind(inode, needed).filter(is_untold)) {
             let serial = self.next_serial();
             self.followers.entry(inode).or_default().told_beside.insert(follower, (serial, size));
-            let notice = Notice::SizeChanged { inode, serial, buffered_size, was_cut: false };
+            let notice =
+                Notice::SizeChanged { inode, serial, buffered_size, was_cut: false, published_size: None };
             self.notify(follower, Gate::default(), notice);
         }
+    }
+
+    /// For an append that has been published. Its answer waits for the followers, which spares its writer an announcement.
+    /// Returns false if the writer must make one all the same.
+    pub(super) fn announce_append(
+        &mut self,
+        waiter: &Waiter,
+        inode: InodeId,
+        record: Range<u64>,
+    ) -> Attempt<bool> {
+        let Waiter { client, sequence, .. } = *waiter;
+        // While a large call waits, it takes memory that other files' appends need.
+        if self.may_have_unknown_followers(inode) && !Bug::AppendOvertakesClaims.is_on()
+            || waiter.bulk_bytes() > 0
+            || self.session(client).withdrawn.contains(&sequence)
+        {
+            return Ok(false);
+        }
+        let end = if Bug::AppendOvertakesFollowers.is_on() { record.start } else { record.end };
+        let outcome = self.await_followers(waiter, inode, end, Some(client));
+        outcome.map(|()| true).map_err(|_| AttemptError::Queue(inode, Reason::FollowersOfAppend))
     }
 
     fn await_size(&mut self, inode: InodeId, follower: ClientId, notice: SizeNotice) {
@@ -409,12 +448,13 @@ impl Volume {
             return;
         };
         let beside = followers.told_beside.extract_if(client..=client, |_, it| it.0 == query).next();
-        let size = beside.map_or(0, |(_, (_, size))| size).max(followers.round.size);
-        if let Some(follower) = followers.clients.get_mut(&client).filter(|_| follows) {
-            follower.size = follower.size.max(size);
+        if follows {
+            followers
+                .clients
+                .raise(client, beside.map_or(0, |(_, (_, size))| size).max(followers.round.size));
         }
         // The client may have opened the file again since it answered.
-        if !follows && followers.clients.get(&client).is_some_and(|it| it.since < query) {
+        if !follows && followers.clients.since(client).is_some_and(|since| since < query) {
             self.remove_follower(inode, client);
         } else {
             self.stop_awaiting_size(inode, client);
@@ -435,9 +475,9 @@ impl Volume {
     pub(super) fn remove_follower(&mut self, inode: InodeId, client: ClientId) {
         self.stop_awaiting_size(inode, client);
         let Some(followers) = self.followers.get_mut(&inode) else { return };
-        followers.clients.remove(&client);
-        let mut left = followers.clients.keys();
-        match (left.next(), left.next()) {
+        followers.clients.remove(client);
+        let left = (followers.clients.all().next(), followers.clients.all().nth(1));
+        match left {
             // The round is over. The calls that waited for it must see that, even if the same request follows the file again.
             (None, _) if self.waiters.clients_on(inode).next().is_some() => {
                 *followers = Followers { round: followers.round, ..Followers::default() };
@@ -445,7 +485,7 @@ impl Volume {
             }
             (None, _) => _ = self.followers.remove(&inode),
             // It may now be told that nobody else follows.
-            (Some(last), None) => _ = (followers.informed.remove(last), followers.queries.remove(last)),
+            (Some(last), None) => _ = (followers.informed.remove(&last), followers.queries.remove(&last)),
             _ => {}
         }
     }
@@ -471,7 +511,7 @@ impl Volume {
     /// Successors that keep dying have one lease between them in which to answer a notice. After that their host is waited
     /// for no longer than if it had died.
     pub(super) fn move_following(&mut self, inode: InodeId, predecessor: ClientId, successor: ClientId) {
-        if !self.followers.get(&inode).is_some_and(|it| it.clients.contains_key(&predecessor)) {
+        if self.followers.get(&inode).is_none_or(|it| it.clients.since(predecessor).is_none()) {
             return;
         }
         self.add_follower_with_size(inode, successor, 0);
@@ -487,7 +527,13 @@ impl Volume {
             self.notify(
                 successor,
                 Gate::default(),
-                Notice::SizeChanged { inode, serial, buffered_size: None, was_cut: false },
+                Notice::SizeChanged {
+                    inode,
+                    serial,
+                    buffered_size: None,
+                    was_cut: false,
+                    published_size: None,
+                },
             );
         }
     }

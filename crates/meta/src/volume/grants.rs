@@ -425,6 +425,7 @@ impl Volume {
             rewritten_size: self.rewritten_size(inode),
             unconfirmed_from: self.unconfirmed_from(inode, client),
             is_executed: self.is_executed(inode),
+            only_appended_since: self.appending_epoch(inode).map(|epoch| Serial(epoch.0)),
             last_write: Some(if self.tree.write_epochs.contains_key(&inode) {
                 u64::MAX
             } else {

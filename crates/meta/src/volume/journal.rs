@@ -23,6 +23,7 @@ struct PendingGroup {
     /// Each inode's record from before the group.
     inodes: BTreeMap<InodeId, Option<Record>>,
     write_epochs: BTreeSet<InodeId>,
+    shortened: BTreeSet<InodeId>,
     /// The [`digest`] of each name that was removed.
     removed: BTreeSet<u64>,
     /// The directories whose entries have changed, and the inodes that have got a name.
@@ -45,6 +46,11 @@ impl Journal {
     pub fn record(&mut self, change: &Change, tree: &Tree) {
         self.group.push(change);
         self.group.needs_witnesses |= needs_witnesses(change, tree);
+        if let Change::Inode { inode, record: Some(record) } = change
+            && tree.inodes.get(inode).is_some_and(|stored| record.size < stored.record.size)
+        {
+            self.open.shortened.insert(*inode);
+        }
         match *change {
             Change::Inode { inode, .. }
             | Change::Layout { inode, .. }
@@ -104,6 +110,16 @@ impl Journal {
     /// The durable record of an inode that has changes still to commit.
     pub fn durable_record(&self, inode: InodeId) -> Option<&Record> {
         self.committing.iter().chain([&self.open]).find_map(|group| group.inodes.get(&inode))?.as_ref()
+    }
+
+    /// For a file that has `size` now: a size that it has durably, and that no later change has gone below.
+    pub fn durable_size(&self, inode: InodeId, size: u64) -> u64 {
+        let groups = || self.committing.iter().chain([&self.open]);
+        match groups().find_map(|group| group.inodes.get(&inode)) {
+            None => size,
+            Some(_) if groups().any(|it| it.shortened.contains(&inode)) => 0,
+            Some(record) => record.as_ref().map_or(0, |record| record.size),
+        }
     }
 
     pub fn send(&mut self, gate: Gate, output: Output) {

@@ -22,7 +22,7 @@
 //! |---|---|---|
 //! | The life of a call | `calls`, `waiters`, `queues`, `journal` | `Waiters`, `Journal` |
 //! | Clients | `sessions`, `forfeits`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions`, `Forfeits` |
-//! | Leases | `grants`, `leases`, `holders`, `contention`, `followers` | `Leases`, `Contention`, `Followers` |
+//! | Leases | `grants`, `leases`, `holders`, `contention`, `followers`, `follower_set` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
 //! | Names and attributes | `namespace`, `attributes` | only the tree |
 //! | Advisory locks | `locks`, `lock_turns` | `LockTurns` |
@@ -42,6 +42,7 @@ mod direct_appends;
 mod doubts;
 mod executions;
 mod flaws;
+mod follower_set;
 mod followers;
 mod forfeits;
 mod gaps;
@@ -235,6 +236,8 @@ pub struct Volume {
     lock_turns: lock_turns::LockTurns,
     followers: BTreeMap<InodeId, followers::Followers>,
     growths: BTreeMap<InodeId, followers::Growth>,
+    /// The files whose followers are to be told of this size once it is durable.
+    unsaved_sizes: BTreeMap<InodeId, u64>,
     executions: BTreeMap<InodeId, executions::Execution>,
     /// Files that are shared, with the time of their last append.
     shared: BTreeMap<InodeId, Moment>,
@@ -295,6 +298,7 @@ impl Volume {
             lock_turns: Default::default(),
             followers: BTreeMap::new(),
             growths: BTreeMap::new(),
+            unsaved_sizes: BTreeMap::new(),
             executions: BTreeMap::new(),
             shared: BTreeMap::new(),
             unshare_at: BTreeMap::new(),
@@ -472,6 +476,7 @@ impl Volume {
     /// Records that the sealed group is durable, and releases the outputs that waited for it.
     pub fn committed(&mut self) {
         self.journal.commit();
+        self.tell_saved_sizes();
     }
 
     /// The log's revision, counting the last group that was sealed.

@@ -62,6 +62,8 @@ pub enum Reason {
     UninformedWriters,
     /// Followers have yet to answer a round, which the caller may have to follow with one of its own.
     Followers { is_announcer: bool },
+    /// The call's record has been published, and followers lack its end.
+    FollowersOfAppend,
     /// Another client has a lock in the way of this one, or has its [turn](super::lock_turns) first.
     Lock { flock: bool, is_exclusive: bool, first: u64, last: u64 },
 }

@@ -104,6 +104,8 @@ pub struct Session {
     /// The serial of each [`Notice::QueryLocks`] that the client has yet to answer.
     pub lock_queries: BTreeMap<InodeId, Serial>,
     pub size_notices: BTreeMap<InodeId, SizeNotice>,
+    /// The calls that were withdrawn after they had taken effect. Their answers wait for no follower.
+    pub withdrawn: BTreeSet<u64>,
     /// The client will not retry any call with a lower sequence number.
     pub oldest_in_flight: u64,
     /// For a guest: when each inode's names lease (`true`) or mode (`false`) was recalled. An answered recall
@@ -128,6 +130,7 @@ impl Session {
     pub fn forget_calls_below(&mut self, oldest_in_flight: u64) {
         self.oldest_in_flight = self.oldest_in_flight.max(oldest_in_flight);
         self.failed.extract_if(..self.oldest_in_flight, |_, _| true).for_each(drop);
+        self.withdrawn.retain(|&sequence| sequence >= self.oldest_in_flight);
         self.lost_appends.retain(|_, lost| lost.sequence >= self.oldest_in_flight);
     }
 

@@ -87,10 +87,15 @@ impl Volume {
 
     /// For a writer whose writes may yet land.
     pub(super) fn suspect(&mut self, inode: InodeId) {
-        let has_only_appends = (self.tree.write_epochs.get(&inode))
-            .is_some_and(|write_epoch| self.appending_epochs.get(&inode) == Some(&write_epoch.epoch));
+        let has_only_appends = self.appending_epoch(inode).is_some();
         self.add_taint(inode, if has_only_appends { Taint::DirtyTail } else { Taint::Suspect });
         self.cleanup.request_sweep(inode);
+    }
+
+    /// The file's write epoch, if no writer has been allowed anything but appends in it.
+    pub(super) fn appending_epoch(&self, inode: InodeId) -> Option<Epoch> {
+        let epoch = self.tree.write_epochs.get(&inode)?.epoch;
+        (self.appending_epochs.get(&inode) == Some(&epoch)).then_some(epoch)
     }
 
     /// For a shared writer that may go on to patch any of the file's chunks without asking again.

@@ -187,6 +187,8 @@ pub struct InodeInfo {
     /// The start and the end of the bytes among which a write must be [reported](super::Operation::ReportRefusedWrite), since it
     /// may make a refused one good. Since protocol version 12.
     pub refused_span: Option<(u64, u64)>,
+    /// Since this serial, the file's bytes have been changed only by appends. Since protocol version 12.
+    pub only_appended_since: Option<Serial>,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.
@@ -234,6 +236,9 @@ pub enum Notice {
         /// The file has been shortened, so lower the kernel's size too. Since protocol version 11.
         #[serde(default)]
         was_cut: bool,
+        /// A durable size that is enough, so that none need be fetched. Later information about the file overrules it. Since
+        /// protocol version 12.
+        published_size: Option<u64>,
     },
     /// Another call conflicts with this use of the file. Answer with `ReportOpens`, and send an `Open` before the file is
     /// next opened for writing. Since protocol version 9.

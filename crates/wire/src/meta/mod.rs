@@ -1086,6 +1086,9 @@ pub enum Reply {
     Appended {
         /// Where in the file the record starts.
         offset: u64,
+        /// Every other follower has the record's end, so no [`Operation::AnnounceSize`] is needed. Since protocol version 12.
+        #[serde(default)]
+        is_announced: bool,
     },
     /// The record's position among the file's appends is fixed, but the record is not yet durable.
     Ordered(Ordered),

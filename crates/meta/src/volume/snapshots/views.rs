@@ -106,6 +106,7 @@ impl Volume {
             is_executed: false,
             rewritten_size: 0,
             unconfirmed_from: None,
+            only_appended_since: None,
             last_write: None,
             unsynced: Default::default(),
         })

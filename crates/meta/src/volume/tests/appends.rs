@@ -167,7 +167,7 @@ fn a_reader_that_keeps_asking_does_not_keep_a_stalled_append_from_its_repair() {
     let reading = rig.send(C, acquire(inode, Want::Read));
     rig.answer_notice(C, recall);
     assert_eq!(write_all(&mut rig), [1]);
-    assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset: 10 })));
+    assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset: 10, is_announced: true })));
     assert!(rig.answer(reading).is_some());
 }
 
@@ -217,7 +217,7 @@ fn appends_wait_for_their_chain_while_the_last_chunk_may_be_overwritten_under_an
             rig.send(C, Operation::OrderAppend { inode, bytes: vec![1].into(), oldest_pending: None });
         assert_eq!(rig.wait(appending, TICK), None);
         rig.finish(Ok(Layout::default()));
-        assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset })));
+        assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset, is_announced: true })));
     }
     order(&mut rig, C, inode, 2);
 }

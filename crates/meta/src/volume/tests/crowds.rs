@@ -1,11 +1,12 @@
 //! Thousands of clients do the same thing at once. The leader's [work](crate::work) for each must not grow with their number.
 
+mod tailed_logs;
+
 use std::collections::VecDeque;
 
 use catena_types::Epoch;
 
 use super::*;
-use crate::volume::Work;
 use crate::work;
 
 const SIZES: [u64; 3] = [300, 3000, 12_500];
@@ -136,9 +137,8 @@ impl Crowd {
                 let Some((host, notice)) = self.notices.pop_front() else { break };
                 answer(self, host, notice);
             }
-            for Job { inode, epoch, work, .. } in std::mem::take(&mut self.jobs) {
-                let is_first_write = matches!(work, Work::Write { bound, .. } if bound.is_empty());
-                self.volume.finished(inode, Ok(striped(0..is_first_write.into(), epoch.0)), self.now);
+            for job in std::mem::take(&mut self.jobs) {
+                self.volume.finished(job.inode, Ok(bound_by(&job)), self.now);
             }
             if tickets.iter().all(|ticket| self.replies.contains_key(ticket)) {
                 break;
@@ -237,7 +237,7 @@ fn a_log_is_repaired_under_a_crowd_of_appenders() {
             appends.extend(crowd.all_send(|_| append(inode)));
             let offsets =
                 Vec::from_iter(crowd.serve(appends, Crowd::give_back).into_iter().map(|it| match it {
-                    Ok(Reply::Appended { offset }) => offset,
+                    Ok(Reply::Appended { offset, .. }) => offset,
                     other => panic!("{other:?}"),
                 }));
             assert!(offsets.is_sorted_by(|earlier, later| earlier < later), "appends keep their order");

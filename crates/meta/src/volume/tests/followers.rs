@@ -12,6 +12,23 @@ fn followed_file(rig: &mut Rig) -> InodeInfo {
     owned
 }
 
+pub(super) fn claim(inode: InodeId, mode: LeaseMode, follows: bool) -> Claim {
+    Claim {
+        inode,
+        serial: Serial(0),
+        names: false,
+        mode,
+        locked: false,
+        is_appender: false,
+        follows,
+        writer_report: 0,
+        long_write_report: 0,
+        may_have_stores: false,
+        has_dropped_stores: false,
+        executes: false,
+    }
+}
+
 fn confirm(rig: &mut Rig, client: ClientId, follows: bool) {
     let [Notice::SizeChanged { inode, serial, .. }] = rig.notices(client)[..] else {
         panic!("not told once")
@@ -73,23 +90,8 @@ fn a_silent_follower_is_waited_for_until_it_expires() {
 fn a_new_leader_announces_nothing_until_the_followers_have_claimed() {
     let mut rig = Rig::new();
     let owned = followed_file(&mut rig);
-    let (inode, serial) = (owned.inode, Serial(0));
-    let claim = |mode, follows| {
-        vec![Claim {
-            inode,
-            serial,
-            names: false,
-            mode,
-            locked: false,
-            is_appender: false,
-            follows,
-            writer_report: 0,
-            long_write_report: 0,
-            may_have_stores: false,
-            has_dropped_stores: false,
-            executes: false,
-        }]
-    };
+    let inode = owned.inode;
+    let claim = |mode, follows| vec![claim(inode, mode, follows)];
     rig.fail_over();
     rig.rejoin(A, claim(mode(&owned), false));
     rig.rejoin(C, vec![]);
@@ -195,6 +197,84 @@ fn a_snapshot_waits_until_its_own_caller_has_the_sizes_that_it_shows() {
     assert!(rig.wait(snapshot, Duration::from_secs(1)).is_none());
     confirm(&mut rig, B, true);
     assert!(rig.wait(snapshot, Duration::from_secs(1)).is_some_and(|it| it.is_ok()));
+}
+
+/// A log to which A is appending its second record. B follows it, and has been told of neither.
+fn tailed_log(rig: &mut Rig) -> (InodeId, [Ticket; 2]) {
+    rig.volume.raise_format_level(FormatLevel::NEWEST);
+    let inode = rig.make(ROOT, "log", Kind::File);
+    rig.info(B, Operation::FollowSize { inode });
+    let append = |rig: &mut Rig| rig.send(A, Operation::Append { inode, bytes: b"record".as_slice().into() });
+    let first = append(rig);
+    rig.notices(B);
+    rig.peer(B).behaviour = Behaviour::Manual;
+    let second = append(rig);
+    rig.finish(Ok(bound_by(&rig.jobs[0])));
+    (inode, [first, second])
+}
+
+#[test]
+fn an_append_waits_for_the_followers_and_for_no_later_commit() {
+    let mut rig = Rig::new();
+    let (_, [first, second]) = tailed_log(&mut rig);
+    assert!(rig.answer(first).is_none());
+    rig.store_is_up = false;
+    rig.finish(Ok(Layout::default()));
+    let [Notice::SizeChanged { inode, serial: query, published_size: Some(6), .. }] = rig.notices(B)[..]
+    else {
+        panic!("not told of the first record")
+    };
+    rig.call(B, Operation::ConfirmSize { inode, query, follows: true }).unwrap();
+    assert_eq!(rig.answer(first), Some(Ok(Reply::Appended { offset: 0, is_announced: true })));
+    assert_eq!(rig.notices(B), []);
+    rig.store_is_up = true;
+    assert!(rig.answer(second).is_none());
+    confirm(&mut rig, B, true);
+    assert_eq!(rig.answer(second), Some(Ok(Reply::Appended { offset: 6, is_announced: true })));
+}
+
+#[test]
+fn a_follower_is_given_no_size_that_an_unsaved_truncate_has_removed() {
+    let mut rig = Rig::new();
+    let (inode, _) = tailed_log(&mut rig);
+    rig.finish(Ok(Layout::default()));
+    rig.store_is_up = false;
+    rig.send(C, truncate(inode, 8));
+    confirm(&mut rig, B, true);
+    assert_eq!((rig.volume.tree.inodes[&inode].record.size, rig.notices(B)), (8, vec![]));
+    rig.store_is_up = true;
+    assert!(matches!(rig.notices(B)[..], [Notice::SizeChanged { published_size: Some(8), .. }]));
+}
+
+#[test]
+fn a_killed_appender_waits_for_no_follower() {
+    let mut rig = Rig::new();
+    let (inode, _) = tailed_log(&mut rig);
+    let Peer { joined: join_serial, sequence, .. } = *rig.peer(A);
+    let (operation, releases) = (Operation::Append { inode, bytes: b"record".as_slice().into() }, Vec::new());
+    let call = Call {
+        client: A,
+        join_serial,
+        sequence: sequence - 1,
+        oldest_in_flight: 0,
+        releases,
+        operation,
+        withdraw: true,
+    };
+    assert_eq!(rig.ask(Request::Call(call)), Ok(Reply::Appended { offset: 0, is_announced: false }));
+}
+
+#[test]
+fn a_reader_is_told_that_a_log_has_only_grown_until_a_writer_may_overwrite_it() {
+    let mut rig = Rig::new();
+    let (inode, _) = tailed_log(&mut rig);
+    rig.finish(Ok(Layout::default()));
+    let locate = |rig: &mut Rig| rig.info(C, Operation::Locate { inode, bytes: 0..CHUNK });
+    let located = locate(&mut rig);
+    assert!(located.only_appended_since.is_some_and(|since| since < located.serial));
+    let epoch = mode(&rig.info(A, acquire(inode, Want::Write))).epoch().unwrap();
+    rig.call(A, Operation::Reserve { inode, epoch, bytes: 0..1 }).unwrap();
+    assert_eq!(locate(&mut rig).only_appended_since, None);
 }
 
 #[test]

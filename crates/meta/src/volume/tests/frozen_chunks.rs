@@ -61,7 +61,7 @@ fn a_truncated_frozen_chunk_is_copied_while_readers_wait_and_a_new_leader_copies
     rig.finish(Ok([Run::single(1, copy)].into_iter().collect()));
     assert!(matches!(&rig.jobs[0].work, Work::Write { bound, .. } if bound.place(1) == Some(copy)));
     rig.finish(Ok(Layout::default()));
-    assert_eq!(rig.answer(append), Some(Ok(Reply::Appended { offset: CHUNK + 4 })));
+    assert_eq!(rig.answer(append), Some(Ok(Reply::Appended { offset: CHUNK + 4, is_announced: true })));
     assert_eq!(info(rig.answer(read).unwrap()).grant.unwrap().1.place(1), Some(copy));
     assert!(rig.garbage().is_empty() && !rig.volume.is_garbage(ChainId(1), frozen));
 

@@ -7,6 +7,7 @@ mod crowds;
 mod direct_appends;
 mod doubts;
 mod executions;
+mod follower_model;
 mod followers;
 mod frozen_chunks;
 mod late_changes;
@@ -124,6 +125,12 @@ fn acquire(inode: InodeId, want: Want) -> Operation {
 
 fn striped(indexes: std::ops::Range<u64>, generation: u64) -> Layout {
     [Run { indexes, generation, stripe: [0, 1, 2].map(ChainId).into() }].into_iter().collect()
+}
+
+/// What a job binds, in a file that stays within its first chunk.
+fn bound_by(job: &Job) -> Layout {
+    let is_first_write = matches!(&job.work, super::Work::Write { bound, .. } if bound.is_empty());
+    if is_first_write { striped(0..1, job.epoch.0) } else { Layout::default() }
 }
 
 /// Commits every chunk below `size`, as the owner that `info` made.

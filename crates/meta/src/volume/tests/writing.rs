@@ -221,7 +221,7 @@ fn appends_that_arrive_during_a_write_share_the_next() {
     }
     assert_eq!(
         tickets.map(|ticket| rig.answer(ticket)),
-        [10, 11, 13, 16].map(|offset| Some(Ok(Reply::Appended { offset })))
+        [10, 11, 13, 16].map(|offset| Some(Ok(Reply::Appended { offset, is_announced: true })))
     );
 }
 
@@ -276,7 +276,7 @@ fn the_size_never_comes_to_rest_inside_a_shared_write() {
     rig.call(A, Operation::FinishWrite { inode, reserved: Some(CHUNK + 100..CHUNK + 200) }).unwrap();
     assert!(matches!(rig.answer(overlapping), Some(Ok(Reply::Reserved(Reserved { extends: false, .. })))));
     rig.finish(Ok(Layout::default()));
-    assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset: CHUNK + 200 })));
+    assert_eq!(rig.answer(appending), Some(Ok(Reply::Appended { offset: CHUNK + 200, is_announced: true })));
 }
 
 #[test]

@@ -54,9 +54,10 @@ impl Sizes {
     /// Another host has changed the size, and its call waits for this.
     fn answer_notice(self: &Arc<Self>, inode: InodeId, notice: SizeNotice) {
         let (remembered, fetched) = (self.look(inode.0, RememberedSize::high), Cell::new(u64::MAX));
-        let fetch = || match (notice.buffered_size)() {
-            Some(size) => Ok(size.max(self.client.published_attributes(inode)?.size)),
-            None => self.client.size(inode).inspect(|&size| fetched.set(size)),
+        let fetch = || match ((notice.published_size)(), (notice.buffered_size)()) {
+            (Some(size), _) => Ok(size),
+            (None, Some(size)) => Ok(size.max(self.client.published_attributes(inode)?.size)),
+            (None, None) => self.client.size(inode).inspect(|&size| fetched.set(size)),
         };
         if self.raise_all(inode, &fetch).is_err() {
             return self.inflate(inode);

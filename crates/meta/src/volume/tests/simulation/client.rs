@@ -291,7 +291,7 @@ impl Client {
                 let send = |write| Event::AppendWrite(self.index, ordered_by, write);
                 self.outbox.extend(append.placed(&placement).into_iter().map(send));
             }
-            Ok(Reply::Appended { offset }) => {
+            Ok(Reply::Appended { offset, .. }) => {
                 let noted = self.appended.iter_mut().find(|it| it.bytes == append.label);
                 noted.into_iter().for_each(|it| it.offset = Some(offset));
                 self.kept.retain(|_, kept| kept.sequence != ordered_by);
@@ -709,7 +709,7 @@ impl Client {
         if let (Some((inode, bytes, length)), Ok(reply)) = (record, response)
             && Some(inode) == self.log
         {
-            let offset = if let Reply::Appended { offset } = reply { Some(*offset) } else { None };
+            let offset = if let Reply::Appended { offset, .. } = reply { Some(*offset) } else { None };
             self.appended.push(Appended { bytes, length, during, offset, is_suspected: false });
         }
     }

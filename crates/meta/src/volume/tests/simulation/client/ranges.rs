@@ -61,7 +61,7 @@ impl Ranges {
             (Operation::Locate { inode, bytes }, Ok(Reply::InodeInfo(info))) => {
                 (*inode, bytes.clone(), info.attributes.size, info.grant.clone().map(|grant| grant.1))
             }
-            (&Operation::Append { inode, .. }, &Ok(Reply::Appended { offset })) => {
+            (&Operation::Append { inode, .. }, &Ok(Reply::Appended { offset, .. })) => {
                 (inode, 0..u64::MAX, offset, None)
             }
             (Operation::SetAttributes { inode, changes }, _) if changes.size.is_some() => {

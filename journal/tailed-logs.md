@@ -1,0 +1,59 @@
+# Logs that thousands append to and hundreds tail
+
+**Summary.** An append returns only once every reader's kernel [has the new size](followed-sizes.md). That took a second call from each appender, three messages for each reader in each round,
+several commits in sequence, and a walk over all readers at every call. Now an append takes one call and waits for one commit, a notice carries the size, and meta's work for a call does not depend on the number of readers.
+Sizes are as exact as before. **A lone writer beside a reader is still slow, and a dead reader still stops a log for 11 s**, because [the only way out makes `FIONREAD` wrong](#what-stands-in-the-way).
+
+The code is `meta/src/volume/followers.rs`, `follower_set.rs` and `client/src/read/growing.rs`.
+
+## Where the time went
+
+A profile of 300 appenders and 50 tailers was flat. Meta spent about 90 µs on each message, nearly all of it on the network and on waking threads. So messages and commits were what had to be counted.
+
+| | Before | Now |
+|---|--:|--:|
+| Calls for one append | 2 | 1 |
+| Messages to meta for each reader in a round: the poll, the fetch of the size, the answer | 3 | 2 |
+| Commits that an append to a busy log waits for in sequence: its own, and those that held back the readers' fetches and the announcement's answer | 3 or 4 | 1 |
+| Calls to meta for a read at the end of a busy log | 4 or more | 3 |
+| Fetches for that read, of which two had all its bytes | 3 or more | 1 |
+| Readers that meta visits for one call, and waiting records for one read | All | 2 at most |
+
+## The changes
+
+| Change | Why it is right | Rejected |
+|---|---|---|
+| **An append's answer waits for the followers** | It is the wait that its announcement made. A withdrawn call, a large one, and one to a leader that lacks claims are answered at once, and their writers announce as before. | A time limit on that wait. Under overload each append would have taken two calls again. |
+| **A notice has the durable size** | A fetch gives no more. The follower fetches after all if it has heard of the file since, as after a truncate. | Sending the latest size once it is durable. Built first: a busy log always has two commits ahead of it, so rounds came only at every second commit. |
+| **Those answers wait for no later commit** | The record's outcome is in the same commit as its size. | |
+| **A read stops at the size that it learnt first,** if meta says afterwards that the write epoch has had only appends | Only an overwrite can make the bytes newer than the size. | Asking only once. The first overwrite would then have to wait for every reader, even a dead one. |
+| **Indexes** of the followers by size, and of the backlog's acknowledged records | | |
+
+A lone appender no longer returns early beside a follower. Its announcement waited for the record to be durable anyway.
+
+## Measurements
+
+`catena-test measure tailed-log LAB --appenders 300 --tailers 50`, with the lab in memory and everything on four cores of a very busy machine. It checks every record, and each tailer's size whenever a call returns.
+In two alternating runs, the first design made 3,374 and 3,990 appends a second, against 1,964 and 2,945 before.
+
+## What stands in the way
+
+The targets for one writer were 70% of its rate beside `tail -f` or 64 idle readers, and a stall of 0.5 s when one of them dies. Both are missed.
+
+Linux answers `FIONREAD` on a regular file from `i_size`, and calls no file system (`do_vfs_ioctl` in `fs/ioctl.c`). It ends `sendfile`, copies and asynchronous reads at that size too, and a descriptor does not say which of those it will be used for.
+So when an append returns, a reader's kernel has one of three sizes:
+
+| Its size | Result |
+|---|---|
+| Too small | A false end of file |
+| Too large, having been inflated beforehand | `FIONREAD` is wrong, with no fault. So is `statx` with `AT_STATX_DONT_SYNC`. Commit 3c45cc8b did this, and kept 100% beside idle readers and 20% beside a tailer. |
+| Exact | The append has waited for a round trip to that host. An unshared append takes [0.035 ms](shared-append-limits.md), so 70% allows 0.015 ms for it. |
+
+A writer cannot tell a dead reader from one that is cut off, and must wait until that host has inflated its sizes by its own clock. With 0.5 s for that, every pause of 0.5 s would give a wrong answer. We kept the exact size.
+
+Giving idle readers an owner's buffered size would save the drives and the commit, but not the round trip. `FIONREAD` would then show bytes that the writer's death can take back. It was not built.
+
+## The checks
+
+`meta/src/volume/tests/follower_model.rs` runs hosts with a kernel's size against the production volume, with truncates, withdrawn appends, slow commits and failovers. It finds three planted bugs.
+It did not find a fourth in 2,000 seeds, a durable size that an unsaved truncate has removed, so a scenario forces that order. `tests/crowds/tailed_logs.rs` bounds meta's steps for up to 12,500 hosts.
