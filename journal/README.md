@@ -115,6 +115,7 @@ that earlier entries use. These recur everywhere:
 | [Small operations](small-operations.md) | Faster creates and `stat` calls, through fewer round trips, syncs and wake-ups |
 | [Small files](small-files.md) | Creating a small file in two durable steps instead of three |
 | [Paths](path-requests.md) | Why the kernel may not cache names or attributes, and what we saved without that |
+| [3,000 ranks in one directory](checkpoint-directories.md) | What a checkpoint's names, listings and locks cost meta, and how we cut that |
 | [Room](room.md) | Refusing a write on a full cluster before it is buffered |
 | [Quotas](quotas.md) | Enforcing a quota without discarding buffered writes, and keeping etcd from filling |
 | [Checksums for stored metadata](store-checksums.md) | Noticing a damaged member of etcd, and reading around it |

@@ -45,6 +45,7 @@ def lose_the_race(lab: Lab, directory: str, begin: Callable[[Path], Call]) -> tu
     # Each host then has a lease on the directory, so that only the creations need meta.
     time.sleep(1.2)
     for host in 1, 0:
+        assert lab.path(host).is_dir() and lab.path(host, directory).is_dir()
         assert not lab.path(host, f"{directory}/file").exists()
     os.stat(lab.path(2))
     lab.signal(signal.SIGSTOP, "meta-0")

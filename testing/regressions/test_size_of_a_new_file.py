@@ -35,7 +35,7 @@ def test_a_creator_that_waits_for_a_core_does_not_take_a_later_size_back(lab: La
         lab.path(0, directory).mkdir()
     time.sleep(1.5)
     # With the directory's lease, only the creation itself needs meta.
-    assert not lab.path(0, "old/file").exists()
+    assert lab.path(0).is_dir() and lab.path(0, "old").is_dir() and not lab.path(0, "old/file").exists()
     lab.signal(signal.SIGSTOP, "meta-0")
     creator = in_process(create).settle(0.2)
     spinner = in_process(take_the_core)

@@ -25,6 +25,7 @@ use crate::following::Following;
 use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::HeldLocks;
 use crate::late_grants::LateGrants;
+use crate::names::checks::Checks;
 use crate::names::prefetch::Prefetcher;
 use crate::read::invalidator::Invalidator;
 use crate::read::pages::Pages;
@@ -130,6 +131,7 @@ pub(crate) struct State {
     expires: Moment,
     absent: HashSet<Name>,
     pub prefetcher: Prefetcher,
+    pub checks: Checks,
     /// Present exactly while the mode is `Owned`.
     pub owner: Option<Box<Owner>>,
     /// The epoch of an ownership that has ended here, while its final commit is in flight.
@@ -246,6 +248,7 @@ impl State {
             expires: Moment::ZERO,
             absent: HashSet::default(),
             prefetcher: Prefetcher::default(),
+            checks: Checks::default(),
             owner: None,
             committing_epoch: None,
             ended_epoch: Epoch(0),
@@ -362,8 +365,14 @@ impl State {
         self.absent.contains(name) && self.knows_contents()
     }
 
+    /// For a directory whose lease has run out. Returns whether that lease had covered the absence of any name.
+    pub fn take_absent_names(&mut self) -> bool {
+        !std::mem::take(&mut self.absent).is_empty()
+    }
+
     /// Records that a lookup in this directory, begun during `lease_generation`, did not find `name`.
     pub fn record_absent(&mut self, name: &[u8], lease_generation: u64) {
+        self.checks.record_miss();
         if self.lease_generation == lease_generation
             && self.knows_contents()
             && self.absent.len() < MAX_ABSENT_NAMES

@@ -245,18 +245,7 @@ impl Core {
                 return;
             }
         }
-        state.serial = state.serial.max(recall.serial);
-        state.unlinked |= recall.unlinked;
-        if recall.names {
-            self.inodes.end_names(inode.id, &mut state);
-        }
-        let release = if (!state.held || state.unlinked) && inode.may_give_up_hold(&state) {
-            self.inodes.forget(inode, &mut state)
-        } else {
-            state.remember_until = inode.session.latest();
-            Release { names: recall.names, mode: recall.mode, ..state.release(inode.id) }
-        };
-        self.inodes.watch(inode, &state);
+        let release = self.finish_recall(inode, &mut state, recall);
         // The stores were made before the call that wants the lease, so they must be applied before it too.
         let has_stores = recall.mode && !state.write_backs.is_empty();
         if has_stores && self.acquire(inode, &mut state, Want::WriteBack, Some(release)).is_ok() {
@@ -265,6 +254,23 @@ impl Core {
         }
         drop(state);
         inode.session.release(&[release]);
+    }
+
+    /// Call once the mode has ended, if that was recalled. Returns the answer.
+    fn finish_recall(&self, inode: &Arc<Inode>, state: &mut State, recall: Recall) -> Release {
+        state.serial = state.serial.max(recall.serial);
+        state.unlinked |= recall.unlinked;
+        if recall.names {
+            self.inodes.end_names(inode.id, state);
+        }
+        let release = if (!state.held || state.unlinked) && inode.may_give_up_hold(state) {
+            self.inodes.forget(inode, state)
+        } else {
+            state.remember_until = inode.session.latest();
+            Release { names: recall.names, mode: recall.mode, ..state.release(inode.id) }
+        };
+        self.inodes.watch(inode, state);
+        release
     }
 
     /// The session has expired, so other hosts may have changed what this client cached. Write modes stay: meta lists
@@ -408,6 +414,24 @@ impl LeaseHolder for Core {
                 let _ = inode.session.call_releasing(Vec::from_iter(release), report);
             }
         });
+    }
+
+    fn obey_at_once(&self, session: &Arc<Session>, recall: Recall) -> Option<Release> {
+        let inode = self.inodes.get_or_insert(recall.inode, session);
+        let mut state = inode.state.try_lock()?;
+        if recall.mode {
+            // Only a file's mode covers reads in progress, pages or writes.
+            if !state.is_directory() || state.is_giving_up_mode {
+                return None;
+            }
+            state.end_mode();
+        }
+        Some(self.finish_recall(&inode, &mut state, recall))
+    }
+
+    fn send_releases(&self, session: &Arc<Session>, releases: Vec<Release>) {
+        let session = session.clone();
+        self.recalls.run(move || session.release(&releases));
     }
 
     fn fail_writers(&self, volume: VolumeId) {

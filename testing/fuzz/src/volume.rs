@@ -598,6 +598,7 @@ impl Rig<'_> {
             client: self.identity(client),
             join_serial: self.peer(client).joined,
             received: Serial(0),
+            releases: Vec::new(),
         };
         self.post(Some(client), Request::Poll(poll));
         self.settle();

@@ -1,5 +1,6 @@
 //! Names and directories: lookups, listings, and the calls that create, rename and remove entries.
 
+pub(crate) mod checks;
 pub(crate) mod directory;
 pub(crate) mod filter;
 mod namespace;

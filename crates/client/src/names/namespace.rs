@@ -340,7 +340,14 @@ impl Core {
     pub fn create(self: &Arc<Self>, parent: InodeId, name: &[u8], inode: NewInode) -> Result<Found> {
         let session = self.session(VolumeId::of(parent))?;
         let parent_release = self.release_directory_early(parent);
-        let inode = NewInode { renew_parent: parent_release.is_some(), ..inode };
+        // The lease lets a [filter](super::filter) answer the lookups before later creates.
+        let was_checked = self.inodes.get(parent).is_some_and(|directory| {
+            let checks = &mut directory.state.lock().checks;
+            checks.record_create();
+            checks.are_recent(Moment::now())
+        });
+        let renew_parent = parent_release.is_some() || was_checked;
+        let inode = NewInode { renew_parent, ..inode };
         let operation = Operation::Create { parent, name: name.to_vec(), inode };
         self.follow(self.call_for_entry(&session, Vec::from_iter(parent_release), operation, parent, name)?)
     }

@@ -9,7 +9,7 @@ use catena_os::{clock, thread};
 use catena_types::{ClientId, Epoch, Era, FormatLevel, Moment};
 use catena_wire::manager::Manager;
 use catena_wire::meta::{
-    self, Claim, Join, Meta, Notice, PendingAppend, Poll, Reply, Request, Serial, VolumeId,
+    self, Claim, Join, Meta, Notice, PendingAppend, Poll, Recall, Release, Reply, Request, Serial, VolumeId,
 };
 use catena_wire::{Endpoint, LeaderClient, task};
 
@@ -37,6 +37,12 @@ pub(crate) trait LeaseHolder {
     /// Starts to answer a recall or a query.
     fn handle_notice(self: &Arc<Self>, session: &Arc<Session>, notice: Notice);
 
+    /// Obeys a recall if that needs no wait, and returns the release to send. Otherwise it changes nothing.
+    fn obey_at_once(&self, session: &Arc<Session>, recall: Recall) -> Option<Release>;
+
+    /// Starts to send releases in a call.
+    fn send_releases(&self, session: &Arc<Session>, releases: Vec<Release>);
+
     /// Meta has ended the session, and forgotten all its leases and locks. The volume may even have been restored.
     fn end_session(&self, volume: VolumeId);
 
@@ -62,6 +68,8 @@ pub(crate) struct KeepAlive<Holder> {
     discovered: Moment,
     client: ClientId,
     received: Serial,
+    /// For the next poll. A recall from thousands of hosts then costs the leader no call of each.
+    releases: Vec<Release>,
     joined_at: Moment,
 }
 
@@ -92,6 +100,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             discovered: Moment::ZERO,
             client,
             received: Serial(0),
+            releases: Vec::new(),
             joined_at: Moment::ZERO,
         }
     }
@@ -122,6 +131,9 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         // Shutting the client down also ends the poll in flight, which is no failure.
         if self.session.check_alive().is_err() {
             return step;
+        }
+        if !self.releases.is_empty() {
+            self.holder.send_releases(&self.session, std::mem::take(&mut self.releases));
         }
         let volume = self.session.volume.0;
         if self.publish(Link::Searching, None) {
@@ -217,8 +229,9 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
 
     fn poll(&mut self, joined: Serial) -> Result<Step, meta::Error> {
         let sent = Moment::now();
-        let poll = Poll { client: self.client, join_serial: joined, received: self.received };
-        let Reply::Notices { notices, max_holds, may_have_lost_files } =
+        let releases = self.releases.clone();
+        let poll = Poll { client: self.client, join_serial: joined, received: self.received, releases };
+        let Reply::Notices { notices, max_holds, may_have_lost_files, takes_releases } =
             self.send(&Request::Poll(poll), POLL_TIMEOUT)?
         else {
             return Err(meta::Error::Invalid);
@@ -228,9 +241,17 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         self.session.max_holds.store(max_holds, Ordering::Relaxed);
         // Meta sends a notice only at the tick after it has become durable, and a full page may have left some out.
         let has_all = sent >= self.joined_at + meta::POLL_WAIT && notices.len() < meta::MAX_PAGE_ITEMS;
+        self.releases.clear();
         for notice in notices {
             self.received = self.received.max(notice.serial());
-            self.holder.handle_notice(&self.session, notice);
+            let release = match notice {
+                Notice::Recall(recall) if takes_releases => self.holder.obey_at_once(&self.session, recall),
+                _ => None,
+            };
+            match release {
+                Some(release) => self.releases.push(release),
+                None => self.holder.handle_notice(&self.session, notice),
+            }
         }
         if has_all {
             self.session.first_notices.record_all_arrived();

@@ -151,6 +151,7 @@ impl Session {
                 notices: due.map(|(_, notice)| *notice).collect(),
                 max_holds,
                 may_have_lost_files,
+                takes_releases: true,
             },
         ))
     }
@@ -389,6 +390,7 @@ impl Volume {
         }
         let now = self.now.moment;
         self.record_heard(poll.client);
+        poll.releases.into_iter().for_each(|release| self.release(poll.client, release));
         let session = self.session(poll.client);
         while session.notices.pop_front_if(|(_, notice)| notice.serial() <= poll.received).is_some() {}
         if let Some((earlier, _)) = session.poll.replace((ticket, now)) {

@@ -399,8 +399,11 @@ impl Adapter {
         self.own_renames.take_deferred_error(header.pid, node)?;
         self.check_parent(node, header)?;
         self.hold_back_rename(header)?;
-        let found =
-            if flags & GETATTR_FH == 0 { self.sizes.stat(node) } else { self.sizes.seek(node, header) };
+        let found = if flags & GETATTR_FH == 0 {
+            self.attributes_if_only_checked(header).map_or_else(|| self.sizes.stat(node), Ok)
+        } else {
+            self.sizes.seek(node, header)
+        };
         self.check_walk_against_restore(header, began)?;
         let found = match found {
             Err(Errno::STALE) if !was_just_found => return self.getattr_of_deleted(node, header),

@@ -39,6 +39,13 @@ impl Adapter {
         Some(serving)
     }
 
+    /// For a directory's `GETATTR` that would cost a call, unless it is a `stat`'s. No request says which it is, but the
+    /// caller's kernel stack does. Each `stat` gets the attributes in its own reply, so it never sees these.
+    pub(super) fn attributes_if_only_checked(&self, header: InHeader) -> Option<Attributes> {
+        let found = self.client.attributes_for_check(InodeId(header.node))?;
+        caller::awaits_permission_check(header.pid).then_some(found)
+    }
+
     /// Call before `GETATTR` is answered with `found`.
     pub(super) fn apply_access(&self, node: u64, header: InHeader, found: &Attributes) -> Result<()> {
         let (wanted, began) = (Access::of(found), Instant::now());

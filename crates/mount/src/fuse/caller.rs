@@ -2,12 +2,13 @@
 //!
 //! A thread in `execve` can hold a lock that its `syscall`, `stat`, `maps` and `mem` files need, and on some kernels its
 //! `wchan`, while it waits for its asynchronous requests. And any caller can make its `maps`, `mem` and `fdinfo` wait for
-//! ever. So these files are read through [`Inspections`](super::Inspections), but for the `syscall` of a thread that waits
-//! for the request.
+//! ever. So these files are read through [`Inspections`](super::Inspections), but for the `syscall` and the `stack` of a thread
+//! that waits for the request.
 
 use std::cell::OnceCell;
 use std::io::{self, Read};
 use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -132,6 +133,25 @@ pub fn kernel_stack(thread: u32) -> io::Result<Option<String>> {
     let (used, was_asleep) = (ProcessorUse::of(&directory(thread)), !is_runnable(thread));
     let stack = io::read_to_string(open_proc(thread, "stack")?)?;
     Ok((was_asleep && !is_runnable(thread) && ProcessorUse::of(&directory(thread)) == used).then_some(stack))
+}
+
+/// Whether a thread that waits for a `GETATTR` is seen to have sent it only to check a permission.
+pub fn awaits_permission_check(thread: u32) -> bool {
+    const LOOKS: u32 = 6;
+    // Before that, `execve` walked its path under the lock that these files need.
+    static MAY_LOOK: LazyLock<bool> = LazyLock::new(|| super::is_linux_at_least((5, 11)));
+    if !*MAY_LOOK {
+        return false;
+    }
+    // Until the thread has gone to sleep in this request, some kernels show the stack of an earlier one.
+    for look in 0..LOOKS {
+        match read(thread, "syscall") {
+            Ok(line) if line.starts_with("running") => std::thread::sleep(MIN_POLL_INTERVAL * (1 << look)),
+            Ok(_) => return read(thread, "stack").is_ok_and(|stack| stack.contains("] fuse_permission")),
+            Err(_) => break,
+        }
+    }
+    false
 }
 
 /// The places count from the field after the thread's name, which may hold anything.

@@ -305,7 +305,7 @@ pub struct Joined {
 }
 
 /// Renews the session, and waits for notices.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Poll {
     /// The session's identity.
     pub client: ClientId,
@@ -313,6 +313,10 @@ pub struct Poll {
     pub join_serial: Serial,
     /// The serial of the last notice received, or zero. Meta sends all later notices, even if it has sent them before.
     pub received: Serial,
+    /// Answers to the recalls among those notices. They take effect when the poll arrives, and a client repeats them in a
+    /// call if the poll fails. Empty unless the notices came with `takes_releases`.
+    #[serde(default)]
+    pub releases: Vec<Release>,
 }
 
 /// An [`Operation`], with what meta needs to apply it exactly once however often it is retried.
@@ -1063,6 +1067,9 @@ pub enum Reply {
         /// The volume may have a file that lacks bytes, so each sync must send [`Operation::CheckDoubts`].
         #[serde(default)]
         may_have_lost_files: bool,
+        /// This leader reads [`Poll::releases`].
+        #[serde(default)]
+        takes_releases: bool,
     },
     /// An inode's attributes, and the leases granted on it.
     InodeInfo(Box<InodeInfo>),

@@ -125,10 +125,13 @@ impl Session {
             newest_level: catena_types::FormatLevel::NEWEST,
         });
         let Reply::Joined(reply) = caller.call_blocking(&join, LIMIT)?? else { bail!("cannot join") };
-        let (poller, mut poll) =
-            (caller.clone(), Poll { client, join_serial: reply.join_serial, received: Serial(0) });
+        let (poller, mut poll) = (
+            caller.clone(),
+            Poll { client, join_serial: reply.join_serial, received: Serial(0), releases: Vec::new() },
+        );
         runtime().spawn(async move {
-            while let Ok(Ok(Reply::Notices { notices, .. })) = poller.call(&Request::Poll(poll), LIMIT).await
+            while let Ok(Ok(Reply::Notices { notices, .. })) =
+                poller.call(&Request::Poll(poll.clone()), LIMIT).await
             {
                 poll.received = notices.last().map_or(poll.received, |notice| notice.serial());
             }

@@ -3,6 +3,7 @@
 mod bulk;
 mod clients;
 mod crowd;
+mod ranks;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -60,6 +61,8 @@ enum Measurement {
     RestartEtcd,
     /// All clients create eight files each in one directory; then all cache one file, and it is changed
     Crowd,
+    /// Models of mounts save, publish and delete a checkpoint, and list and lock one name. Gives meta's work for each
+    Ranks,
     /// Some of the clients of another measurement
     #[command(hide = true)]
     Hosts,
@@ -94,6 +97,7 @@ pub fn run(arguments: Arguments, binary: &Path) -> Result<()> {
         Measurement::Failover { rate } => rig.failover(rate),
         Measurement::RestartEtcd => rig.restart_etcd(),
         Measurement::Crowd => rig.crowd(),
+        Measurement::Ranks => rig.ranks(),
         Measurement::Hosts => rig.serve_orders(),
     }
 }

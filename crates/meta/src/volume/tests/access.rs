@@ -69,7 +69,12 @@ fn a_guest_that_renews_its_session_and_ignores_recalls_expires() {
     assert_eq!(mode(&info(rig.call_as_guest(joined, acquire(inode, Want::Read)))), LeaseMode::Cached);
     let ticket = rig.send(B, acquire(inode, Want::Own));
     assert_is_one_lease_or_two(rig.wait_beside(ticket, |rig| {
-        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial: joined, received: Serial(u64::MAX) }));
+        rig.post_as_guest(Request::Poll(Poll {
+            client: A,
+            join_serial: joined,
+            received: Serial(u64::MAX),
+            releases: Vec::new(),
+        }));
         drop(rig.join_as_guest(Some(joined), true));
     }));
 }
@@ -191,7 +196,12 @@ fn a_guest_cannot_starve_a_rename_by_holding_each_of_its_files_in_turn() {
     let rename =
         rig.send(B, Operation::Rename { parent: ROOT, name, new_parent: ROOT, new_name, mode, requester });
     let waited = rig.wait_beside(rename, |rig| {
-        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial, received: Serial(u64::MAX) }));
+        rig.post_as_guest(Request::Poll(Poll {
+            client: A,
+            join_serial,
+            received: Serial(u64::MAX),
+            releases: Vec::new(),
+        }));
         rig.pass(2 * SECOND);
         drop(rig.call_as_guest(join_serial, acquire(files[1], Want::Name)));
         let (inode, serial) = (files[0], Serial(u64::MAX));
@@ -337,7 +347,12 @@ fn a_guest_cannot_hold_up_a_change_of_size_by_following_anew() {
     let announcement = rig.send(B, Operation::AnnounceSize { inode, end: None });
     let waited = rig.wait_beside(announcement, |rig| {
         let serial = Serial(u64::MAX);
-        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial, received: serial }));
+        rig.post_as_guest(Request::Poll(Poll {
+            client: A,
+            join_serial,
+            received: serial,
+            releases: Vec::new(),
+        }));
         let (names, mode, forget, abandon, follows) = (true, true, true, false, false);
         rig.post_as_guest(Request::Call(Call {
             client: A,
@@ -408,7 +423,12 @@ fn a_guest_cannot_fail_a_snapshot_by_caching_its_truncated_files_anew() {
     let (snapshot, mut sequence) = (rig.send(B, create_snapshot(ROOT, "s")), 1);
     let waited = rig.wait_beside(snapshot, |rig| {
         let serial = Serial(u64::MAX);
-        rig.post_as_guest(Request::Poll(Poll { client: A, join_serial, received: serial }));
+        rig.post_as_guest(Request::Poll(Poll {
+            client: A,
+            join_serial,
+            received: serial,
+            releases: Vec::new(),
+        }));
         rig.pass(2 * SECOND);
         for &inode in &files {
             let (names, mode, forget, abandon, follows) = (true, true, false, false, false);

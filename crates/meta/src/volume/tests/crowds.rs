@@ -18,6 +18,8 @@ struct Host {
     joined: Serial,
     sequence: u64,
     received: Serial,
+    /// For its next poll.
+    releases: Vec<Release>,
 }
 
 /// A leader whose commits take no time, and its clients.
@@ -36,6 +38,12 @@ struct Crowd {
 
 fn client(host: usize) -> ClientId {
     ClientId(host as u64 + 1)
+}
+
+fn release_for(notice: Notice) -> Option<Release> {
+    let Notice::Recall(Recall { inode, serial, names, mode, .. }) = notice else { return None };
+    let (forget, abandon, follows, writer_report, long_write_report) = Default::default();
+    Some(Release { inode, serial, names, mode, forget, abandon, follows, writer_report, long_write_report })
 }
 
 impl Crowd {
@@ -116,12 +124,15 @@ impl Crowd {
         self.settle();
     }
 
+    fn poll(&mut self, host: usize) {
+        let Host { joined: join_serial, received, .. } = self.hosts[host];
+        let releases = std::mem::take(&mut self.hosts[host].releases);
+        let ticket = self.post(Request::Poll(Poll { client: client(host), join_serial, received, releases }));
+        self.polls.insert(ticket, host);
+    }
+
     fn tick(&mut self) {
-        for host in std::mem::take(&mut self.idle) {
-            let Host { joined: join_serial, received, .. } = self.hosts[host];
-            let ticket = self.post(Request::Poll(Poll { client: client(host), join_serial, received }));
-            self.polls.insert(ticket, host);
-        }
+        std::mem::take(&mut self.idle).into_iter().for_each(|host| self.poll(host));
         self.tick_unheard(TICK);
     }
 
@@ -148,19 +159,7 @@ impl Crowd {
     }
 
     fn give_back(&mut self, host: usize, notice: Notice) {
-        if let Notice::Recall(Recall { inode, serial, names, mode, .. }) = notice {
-            let (forget, abandon, follows, writer_report, long_write_report) = Default::default();
-            let release = Release {
-                inode,
-                serial,
-                names,
-                mode,
-                forget,
-                abandon,
-                follows,
-                writer_report,
-                long_write_report,
-            };
+        if let Some(release) = release_for(notice) {
             self.send_with(host, vec![release], Operation::Release);
         }
     }
@@ -260,6 +259,23 @@ fn a_crowd_makes_one_directory() {
             assert!(answers[0].is_ok() && answers[1..].iter().all(|it| matches!(it, Err(Error::Exists))));
         })
     });
+}
+
+#[test]
+fn a_crowd_answers_recalls_in_its_polls() {
+    let mut crowd = Crowd::new(100);
+    crowd.tick();
+    crowd.all_call(|_| acquire(ROOT, Want::Status));
+    let creation = crowd.send(0, create(ROOT, "step-100", new_inode(Kind::Directory)));
+    crowd.settle();
+    assert_eq!(crowd.notices.len(), 100);
+    for (host, notice) in std::mem::take(&mut crowd.notices) {
+        assert!(!crowd.replies.contains_key(&creation));
+        crowd.hosts[host].releases.extend(release_for(notice));
+        crowd.poll(host);
+        crowd.settle();
+    }
+    assert!(crowd.answers(vec![creation])[0].is_ok());
 }
 
 #[test]

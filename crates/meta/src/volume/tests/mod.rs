@@ -433,8 +433,12 @@ impl Rig {
             }
         }
         let Peer { joined, received, .. } = *self.peer(client);
-        self.peer(client).poll =
-            Some(self.post(Request::Poll(Poll { client, join_serial: joined, received })));
+        self.peer(client).poll = Some(self.post(Request::Poll(Poll {
+            client,
+            join_serial: joined,
+            received,
+            releases: Vec::new(),
+        })));
     }
 
     fn garbage(&self) -> Vec<u64> {

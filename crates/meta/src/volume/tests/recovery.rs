@@ -480,7 +480,12 @@ fn a_lease_is_renewed_only_once_no_later_leader_can_count_its_silence() {
     let mut rig = rig_with_a_silent_client();
     rig.store_is_up = false;
     let join_serial = rig.peer(A).joined;
-    let poll = rig.post(Request::Poll(Poll { client: A, join_serial, received: Serial::default() }));
+    let poll = rig.post(Request::Poll(Poll {
+        client: A,
+        join_serial,
+        received: Serial::default(),
+        releases: Vec::new(),
+    }));
     assert_eq!(rig.wait(poll, Duration::from_secs(1)), None);
     rig.store_is_up = true;
     assert!(matches!(rig.wait(poll, TICK), Some(Ok(Reply::Notices { .. }))));

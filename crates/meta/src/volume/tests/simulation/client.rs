@@ -81,6 +81,8 @@ pub struct Client {
     keeper: Option<(Request, Moment)>,
     valid_until: Moment,
     received: Serial,
+    /// The releases that its polls carry, until one of them is answered.
+    for_poll: Vec<Release>,
     sequence: u64,
     calls: BTreeMap<u64, Call>,
     unsent: Vec<u64>,
@@ -125,6 +127,7 @@ impl Client {
             keeper: None,
             valid_until: Moment::ZERO,
             received: Serial::default(),
+            for_poll: Vec::new(),
             sequence: 0,
             calls: BTreeMap::new(),
             unsent: Vec::new(),
@@ -562,9 +565,12 @@ impl Client {
             PendingAppend { bytes, ..kept.clone() }
         };
         let request = match self.joined {
-            Some(joined) => {
-                Request::Poll(Poll { client: self.id, join_serial: joined, received: self.received })
-            }
+            Some(joined) => Request::Poll(Poll {
+                client: self.id,
+                join_serial: joined,
+                received: self.received,
+                releases: self.for_poll.clone(),
+            }),
             None => Request::Join(Join {
                 client: self.id,
                 floor: self.floor,
@@ -621,10 +627,17 @@ impl Client {
     fn renewed(&mut self, reply: Reply, sent: Moment) {
         self.valid_until = sent + SESSION_LEASE;
         match reply {
-            Reply::Notices { notices, .. } => notices.into_iter().for_each(|notice| self.notice(notice)),
+            Reply::Notices { notices, .. } => {
+                self.for_poll.clear();
+                notices.into_iter().for_each(|notice| self.notice(notice))
+            }
             Reply::Joined(Joined { join_serial: joined, expired, lost, .. }) => {
                 (self.floor, self.joined) = (Some(joined), Some(joined));
                 self.was_expired |= expired;
+                if !self.for_poll.is_empty() {
+                    let releases = std::mem::take(&mut self.for_poll);
+                    self.call(releases, Operation::Release);
+                }
                 self.root.offer();
                 for (inode, known) in &mut self.known {
                     known.names.take_if(|_| expired || lost.contains(inode));
@@ -653,7 +666,7 @@ impl Client {
             Notice::RecallRange { inode, first, end, .. } => self.publish(inode, first..end),
             Notice::Recall(Recall { inode: ROOT, serial, .. }) => {
                 let release = self.root.recalled(serial);
-                self.call(vec![release], Operation::Release);
+                self.for_poll.push(release);
             }
             Notice::Recall(Recall { inode, serial, names, mode, .. }) => {
                 let pinned = self.is_pinned(inode);
