@@ -108,6 +108,8 @@ pub enum Feature {
     RequestsForManyChains,
     /// Witnesses store the group of changes that meta is committing. An earlier release would not look for it there.
     NextGroups,
+    /// Meta stores a change to one client's locks without the file's other locks. An earlier release cannot read that record.
+    LocksOfOneClient,
 }
 
 impl Feature {
@@ -134,6 +136,7 @@ impl Feature {
             Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(8),
             Self::ShortAppends | Self::RequestsForManyChains | Self::NextGroups => FormatLevel(8),
             Self::AnnouncedOverwrites => FormatLevel(8),
+            Self::LocksOfOneClient => FormatLevel(8),
         }
     }
 

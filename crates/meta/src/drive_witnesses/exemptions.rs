@@ -14,6 +14,7 @@ pub fn needs_witnesses(change: &Change, tree: &Tree) -> bool {
         | Change::Outcome { .. }
         | Change::LockedMapping { .. }
         | Change::Mapper { .. }
+        | Change::LocksOfClient { .. }
         | Change::Locks { .. } => false,
         // A leader that lacks the end of some work does that work again.
         Change::WriteEpoch { write_epoch: None, .. }

@@ -28,7 +28,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use catena_types::{ChunkId, ClientId, FormatLevel, InodeId, Layout};
-use catena_wire::meta::{LostChunk, Name, Proposal, Quota, Serial, VolumeId};
+use catena_wire::meta::{Lock, LostChunk, Name, Proposal, Quota, Serial, VolumeId};
 pub use doubts::{Cause, ChainDoubts, Doubt, Doubts};
 use frozen::FrozenChunks;
 pub use inodes::Inodes;
@@ -172,6 +172,11 @@ impl Tree {
             }
             Change::Locks { inode, locks } => {
                 set(&mut self.locks, inode, (!locks.is_empty()).then_some(locks))
+            }
+            Change::LocksOfClient { inode, client, locks } => {
+                let mut all = self.locks.remove(&inode).unwrap_or_default();
+                replace_locks_of(client, locks, &mut all);
+                set(&mut self.locks, inode, (!all.is_empty()).then_some(all))
             }
             Change::Mapper { inode, client, present: true } => _ = self.mappers.insert((inode, client)),
             Change::Mapper { inode, client, present: false } => _ = self.mappers.remove(&(inode, client)),
@@ -359,6 +364,18 @@ impl Tree {
     fn forget_outcomes(&mut self, client: ClientId, below: u64) {
         self.outcomes.extract_if((client, 0)..(client, below), |_, _| true).for_each(drop);
     }
+}
+
+/// Those of the client's locks that come before its first change keep their places among `all`, which are in the order of their grants.
+pub fn replace_locks_of(client: ClientId, locks: Vec<Lock>, all: &mut Vec<HeldLock>) {
+    let (mut locks, mut has_differed) = (locks.into_iter().peekable(), false);
+    all.retain(|held| {
+        if held.client == client {
+            has_differed = has_differed || locks.next_if_eq(&held.lock).is_none();
+        }
+        held.client != client || !has_differed
+    });
+    all.extend(locks.map(|lock| HeldLock { client, lock }));
 }
 
 fn overlapping(

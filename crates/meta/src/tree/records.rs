@@ -418,6 +418,8 @@ pub enum Change {
     Flaw { inode: InodeId, flaw: Option<Flaw> },
     /// The client may have the file mapped for writing. This can outlive its session. Needs `Feature::StoredFlaws`.
     Mapper { inode: InodeId, client: ClientId, present: bool },
+    /// All of one client's advisory locks on an inode. Needs `Feature::LocksOfOneClient`.
+    LocksOfClient { inode: InodeId, client: ClientId, locks: Vec<Lock> },
 }
 
 /// The space that `fallocate` has set aside for a file.

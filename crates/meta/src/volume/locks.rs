@@ -12,14 +12,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use catena_types::{ClientId, InodeId};
+use catena_types::{ClientId, Feature, InodeId};
 use catena_wire::meta::{Error, Lock, LockKind, MOUNT_BIT, Notice, Reply, Serial};
 
 use super::journal::Gate;
 use super::queues::Reason;
 use super::waiters::Waiter;
 use super::{Attempt, AttemptError, LEASE_EXPIRES_AFTER, Volume};
-use crate::tree::{Change, HeldLock};
+use crate::tree::{Change, HeldLock, replace_locks_of};
 
 /// How long a call waits for a lock. It then fails with `WouldBlock`, so that the client can check for
 /// signals and retry.
@@ -57,13 +57,13 @@ impl HeldLock {
     }
 }
 
-/// The locks after `new` has replaced whatever its holder had in its range.
-fn with_lock(locks: &[HeldLock], mut new: HeldLock) -> Vec<HeldLock> {
+/// The locks of `new`'s client, after `new` has replaced whatever its holder had in its range.
+fn with_lock(locks: &[HeldLock], mut new: HeldLock) -> Vec<Lock> {
     let asked = new;
     let (first, last) = (asked.lock.first, asked.lock.last);
     let widened = asked.spanning(first.saturating_sub(1), last.saturating_add(1));
     let mut result = Vec::new();
-    for &held in locks {
+    for &held in locks.iter().filter(|held| held.client == asked.client) {
         if held.same_holder(&asked) && held.lock.kind == asked.lock.kind && held.overlaps(&widened) {
             new = new.spanning(new.lock.first.min(held.lock.first), new.lock.last.max(held.lock.last));
         } else if held.same_holder(&asked) && held.overlaps(&asked) {
@@ -74,7 +74,7 @@ fn with_lock(locks: &[HeldLock], mut new: HeldLock) -> Vec<HeldLock> {
         }
     }
     result.extend((new.lock.kind != LockKind::Unlock).then_some(new));
-    result
+    result.into_iter().map(|held| held.lock).collect()
 }
 
 impl Volume {
@@ -93,7 +93,7 @@ impl Volume {
             if lock.flock && may_wait {
                 // As on Linux, or two readers that both convert would wait for each other for ever.
                 let unlock = HeldLock { client, lock: Lock { kind: LockKind::Unlock, ..lock } };
-                self.set_locks(inode, with_lock(self.tree.locks(inode), unlock));
+                self.set_locks_of(inode, client, with_lock(self.tree.locks(inode), unlock));
             }
             if wait {
                 self.lock_turns.record_wait(
@@ -121,14 +121,15 @@ impl Volume {
                 .map_err(|error| if may_wait { error } else { Error::WouldBlock.into() })?;
         }
         let locks = with_lock(self.tree.locks(inode), wanted);
-        if locks.len() > MAX_LOCKS_PER_FILE {
+        let of_others = self.tree.locks(inode).iter().filter(|held| held.client != client).count();
+        if of_others + locks.len() > MAX_LOCKS_PER_FILE {
             return Err(Error::TooManyLocks.into());
         }
         if lock.kind == LockKind::Write {
             self.unspoil_if_unused(inode);
             self.lock_turns.record_grant(inode, &wanted);
         }
-        self.set_locks(inode, locks);
+        self.set_locks_of(inode, client, locks);
         Ok(())
     }
 
@@ -202,10 +203,7 @@ impl Volume {
 
     pub(super) fn drop_locks(&mut self, inode: InodeId, client: ClientId) {
         self.spoil_if_only_user(inode, client);
-        self.set_locks(
-            inode,
-            self.tree.locks(inode).iter().filter(|held| held.client != client).copied().collect(),
-        );
+        self.set_locks_of(inode, client, Vec::new());
     }
 
     pub(super) fn move_locks(&mut self, from: ClientId, to: ClientId) {
@@ -252,6 +250,24 @@ impl Volume {
             self.take_mode(inode, client, true);
         }
         true
+    }
+
+    /// Thousands of hosts can share a lock, so the record leaves out the others' locks.
+    fn set_locks_of(&mut self, inode: InodeId, client: ClientId, locks: Vec<Lock>) {
+        let all = self.tree.locks(inode);
+        if all.iter().filter(|held| held.client == client).map(|held| &held.lock).eq(&locks) {
+            return;
+        }
+        if self.tree.format_level.allows(Feature::LocksOfOneClient)
+            && all.iter().any(|it| it.client != client)
+        {
+            self.change(Change::LocksOfClient { inode, client, locks });
+            self.waiters.wake(inode);
+        } else {
+            let mut all = all.to_vec();
+            replace_locks_of(client, locks, &mut all);
+            self.set_locks(inode, all);
+        }
     }
 
     pub(super) fn set_locks(&mut self, inode: InodeId, locks: Vec<HeldLock>) {

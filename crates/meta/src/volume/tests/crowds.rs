@@ -297,6 +297,24 @@ fn a_crowd_takes_one_lock_in_the_order_of_arrival() {
 }
 
 #[test]
+fn a_crowds_shared_locks_are_each_logged_once() {
+    let call = |kind, host: usize| Operation::Lock {
+        inode: ROOT,
+        lock: Lock { flock: true, owner: host as u64, pid: 1, kind, first: 0, last: u64::MAX },
+        wait: true,
+        detect_deadlock: false,
+    };
+    let mut crowd = Crowd::new(3000);
+    for (kind, holders) in [(LockKind::Read, 3000), (LockKind::Unlock, 0)] {
+        let tickets = crowd.all_send(|host| call(kind, host));
+        let logged = crowd.volume.journal.open_bytes();
+        assert!(logged < 100 * 3000, "{logged} bytes are logged");
+        assert!(crowd.answers(tickets).iter().all(Result::is_ok));
+        assert!(crowd.volume.tree.locks(ROOT).iter().map(|held| held.client).eq((0..holders).map(client)));
+    }
+}
+
+#[test]
 fn a_call_deep_in_a_queue_is_withdrawn_at_once() {
     let mut crowd = Crowd::new(100);
     crowd.all_call(|_| acquire(ROOT, Want::Status));
