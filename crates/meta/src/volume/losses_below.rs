@@ -70,7 +70,8 @@ impl Volume {
 
     fn await_writers_below(&mut self, waiter: &Waiter, directory: InodeId) -> Attempt {
         let call = (waiter.client, waiter.sequence, directory);
-        let mut files = self.syncs_below.remove(&call).unwrap_or_else(|| self.begin_syncs(waiter, directory));
+        let mut files =
+            self.syncs_below.remove(&call).map_or_else(|| self.begin_syncs(waiter, directory), Ok)?;
         let mut outcome = Ok(());
         while outcome.is_ok()
             && let Some(&file) = files.last()
@@ -82,20 +83,28 @@ impl Volume {
     }
 
     /// Asks all the writers below the directory at once. Returns the files that the call must wait for.
-    fn begin_syncs(&mut self, waiter: &Waiter, directory: InodeId) -> Vec<InodeId> {
+    fn begin_syncs(&mut self, waiter: &Waiter, directory: InodeId) -> Attempt<Vec<InodeId>> {
         let sessions = &self.sessions;
         self.syncs_below.retain(|(client, sequence, _), _| {
             sessions.get(client).is_some_and(|session| session.tickets.contains_key(sequence))
         });
+        let (_, found) = self.search_below(waiter, &[directory], Self::files_at_risk)?;
+        Ok(found
+            .into_keys()
+            .map(|(file, _)| file)
+            .filter(|&file| self.sync_member(waiter, file).is_err())
+            .collect())
+    }
+
+    /// The files that may have unsynced writes.
+    fn files_at_risk(&self) -> BTreeSet<InodeId> {
         let is_at_risk =
             |&&(file, writer): &&(InodeId, ClientId)| self.may_have_unsynced_writes(file, writer);
         let written =
             self.tree.writers.iter().filter(is_at_risk).chain(&self.tree.mappers).map(|&(file, _)| file);
         let appended = self.tree.appending.keys().copied().filter(|&file| self.backlogs.is_pending(file));
         // A proposal takes over its writer's unsynced writes before their chunk has landed.
-        let wanted = written.chain(appended).chain(self.tree.proposals.keys().copied()).collect();
-        let files = self.tree.find_below(directory, &wanted).into_keys();
-        files.filter(|&file| self.sync_member(waiter, file).is_err()).collect()
+        written.chain(appended).chain(self.tree.proposals.keys().copied()).collect()
     }
 
     fn sync_member(&mut self, waiter: &Waiter, file: InodeId) -> Attempt {
@@ -124,11 +133,11 @@ impl Volume {
             self.tree.writers.iter().map(|&(file, _)| file).filter(|&it| self.is_log_of_silent_writer(it));
         let lost = self.files_with_dropped_writes().chain(self.files_that_end_short());
         let wanted = BTreeSet::from_iter(lost.chain(logs).chain(damaged.iter().chain(failed).copied()));
-        let mut found = ReportedLosses::new();
-        for &directory in moved {
-            let below = self.tree.find_below(directory, &wanted).into_iter();
-            found.extend(below.map(|(file, path)| ((file, directory), path)));
+        let (sought, mut found) = self.search_below(waiter, moved, |_| wanted.clone())?;
+        if !wanted.is_subset(&sought) {
+            (_, found) = self.search_below(waiter, moved, |_| &wanted | &sought)?;
         }
+        found.retain(|(file, _), _| wanted.contains(file));
         let (mut is_refused, mut outcome) = (false, Ok(()));
         for key @ &(file, _) in found.keys() {
             if self.unreported_loss(file) == Unsynced::Writes || self.ends_short(file) {

@@ -24,7 +24,7 @@
 //! | Clients | `sessions`, `forfeits`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions`, `Forfeits` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers`, `follower_set` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
-//! | Names and attributes | `namespace`, `attributes` | only the tree |
+//! | Names and attributes | `namespace`, `attributes`, `searches` | the tree, `Searches` |
 //! | Advisory locks | `locks`, `lock_turns` | `LockTurns` |
 //! | Writing files | `writing`, `range_leases`, `range_index`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeIndex`, `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
@@ -69,6 +69,7 @@ mod range_index;
 mod range_leases;
 mod refused_writes;
 mod room;
+mod searches;
 mod sessions;
 mod silent_hosts;
 mod slice_times;
@@ -129,7 +130,7 @@ pub struct Settings {
     pub max_inodes: u64,
     /// The size at which the store would stop taking writes.
     pub store_bytes: u64,
-    /// The size of one step in taking or deleting a snapshot, in directory entries. Other calls run between steps.
+    /// The size of one step in taking or deleting a snapshot, or in renaming a directory, in directory entries. Other calls run between steps.
     pub snapshot_step_entries: usize,
 }
 
@@ -258,6 +259,7 @@ pub struct Volume {
     unstored_omissions: snapshots::OmissionsById,
     reported_losses: losses_below::ReportedLosses,
     syncs_below: losses_below::SyncsBelow,
+    searches: searches::Searches,
     unstored_flaws: BTreeMap<InodeId, crate::tree::Flaw>,
     quota_ledger: QuotaLedger,
     room: room::RoomLedger,
@@ -313,6 +315,7 @@ impl Volume {
             unstored_omissions: BTreeMap::new(),
             reported_losses: BTreeMap::new(),
             syncs_below: BTreeMap::new(),
+            searches: BTreeMap::new(),
             unstored_flaws: BTreeMap::new(),
             quota_ledger: QuotaLedger::default(),
             room: Default::default(),
@@ -436,6 +439,7 @@ impl Volume {
         self.lock_turns.forget_old(now.moment);
         self.tick_backlogs();
         self.tick_followers();
+        self.tick_searches();
         self.unshare_uncontended();
         self.range_recalls.forget_old(now.moment);
         self.forget_old_slice_times();

@@ -478,6 +478,7 @@ impl Volume {
         let old = self.tree.find(directory, name).map(|(cookie, link)| (cookie, link.kind));
         let cookie = old.map_or_else(|| self.next_number(), |(cookie, _)| cookie);
         let link = target.map(|(inode, kind)| Link { name: name.into(), inode, kind });
+        link.iter().for_each(|link| self.show_to_searches(directory, link));
         self.change(Change::Entry { directory, cookie, link });
 
         let count = |kind| u32::from(kind == Some(Kind::Directory));

@@ -422,3 +422,61 @@ fn a_writer_and_a_busy_directory_cannot_starve_a_rename_or_a_link() {
     }
     assert_eq!(starved, []);
 }
+
+fn make_unsynced(rig: &mut Rig, client: ClientId, parent: InodeId, name: &str) -> InodeId {
+    let file =
+        rig.info(client, create(parent, name, NewInode { wants_ownership: true, ..new_inode(Kind::File) }));
+    let (inode, epoch) = (file.inode, mode(&file).epoch().unwrap());
+    rig.call(client, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }).unwrap();
+    inode
+}
+
+/// `job` has the directories `early`, which is read first, and `late`, with 60 files. A has unsynced writes outside `job`.
+fn large_directory() -> (Rig, [InodeId; 3]) {
+    let mut rig = rig_that_stores_sync_states();
+    rig.volume.settings.snapshot_step_entries = 10;
+    let job = rig.make(ROOT, "job", Kind::Directory);
+    let late = rig.make(job, "late", Kind::Directory);
+    let early = rig.make(job, "early", Kind::Directory);
+    (0..60).for_each(|number| _ = rig.make(late, &number.to_string(), Kind::File));
+    make_unsynced(&mut rig, A, ROOT, "outside");
+    (rig, [job, early, late])
+}
+
+fn rename(parent: InodeId, name: &str, new_parent: InodeId, new_name: &str) -> Operation {
+    let (mode, requester) = (RenameMode::Replace, Requester::ROOT);
+    Operation::Rename { parent, name: name.into(), new_parent, new_name: new_name.into(), mode, requester }
+}
+
+#[test]
+fn a_large_directory_is_renamed_in_steps_and_a_loss_at_its_end_is_found() {
+    for has_loss in [false, true] {
+        let (mut rig, [.., late]) = large_directory();
+        if has_loss {
+            make_unsynced(&mut rig, C, late, "shard");
+            expire(&mut rig, C);
+        }
+        let ticket = rig.send(B, rename(ROOT, "job", ROOT, "done"));
+        assert!(rig.wait(ticket, 4 * TICK).is_none(), "the walk takes seven steps");
+        assert!(rig.lookup(ROOT, "outside").is_ok());
+        let outcome = rig.wait(ticket, 40 * TICK).expect("the rename ends");
+        assert_eq!(outcome.err(), has_loss.then_some(Error::DroppedWrites));
+    }
+}
+
+#[test]
+fn a_search_finds_a_file_that_is_moved_to_where_it_has_been() {
+    let (mut rig, [_, early, late]) = large_directory();
+    let shard = make_unsynced(&mut rig, C, late, "shard");
+    rig.peer(C).behaviour = Behaviour::Manual;
+    let ticket = rig.send(B, rename(ROOT, "job", ROOT, "done"));
+    rig.pass(2 * TICK);
+    assert!(!rig.volume.searches.is_empty());
+    // As does a rename that has synced the file before its latest write.
+    rig.volume.set_entry((late, b"shard"), None);
+    rig.volume.set_entry((early, b"shard"), Some((shard, Kind::File)));
+    assert!(rig.wait(ticket, 40 * TICK).is_none(), "the rename waits for the writer");
+    assert!(
+        rig.peer(C).notices.iter().any(|it| matches!(it, Notice::Recall(recall) if recall.inode == shard))
+    );
+}
