@@ -21,6 +21,6 @@ The package records its own walk. The mount puts the path together from the call
 
 **Cost.** With no fault, no call to meta. After an outage or a failover, one round trip for each name of a waiting change's path. The mount keeps up to 64 names for each of at most 8,192 threads.
 
-**Limits.** Names in other volumes are not checked, so that their outages hold up no change. A serving process does not inherit its predecessor's record of lookups.
+**Limits.** Names in other volumes are not checked, so that their outages hold up no change. A serving process does not inherit its predecessor's record of lookups, and [has the kernel walk again](crash-in-a-partition-let-a-late-open-empty-a-checkpoint.md) instead.
 
 **Test.** `test_a_late_change_spares_what_another_host_has_published` and `test_a_late_change_through_a_descriptor_follows_its_file` in `testing/regressions/test_late_changes_by_path.py`.

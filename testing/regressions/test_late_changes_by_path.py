@@ -139,6 +139,33 @@ def test_a_late_change_spares_what_another_host_has_published(lab: Lab, interfac
     expect(not problems, str(problems))
 
 
+def test_a_late_change_spares_what_was_published_although_the_serving_process_crashed(lab: Lab) -> None:
+    lab.up()
+    names = ["replace", "append", "create", "mkdir"]
+    for name in [*names, "kept"]:
+        fill(lab.path(1, f"{name}/draft"))
+    original = describe(lab.path(1, "kept/draft"))
+
+    def calls(name: str) -> tuple[Callable[[], object], ...]:
+        # A change that had been sent would give EIO. These wait in the `OPEN`, or in the last lookup.
+        draft = lab.path(0, f"{name}/draft")
+        known = draft / "shard" if name == "append" else draft
+        return known.stat, lambda: CHANGES.get(name, CHANGES["replace"])(os, draft)
+
+    late = start_together({name: calls(name) for name in [*names, "kept"]}, lambda: lab.do("cut", "mount-0"))
+    for name in names:
+        lab.path(1, f"{name}/draft").rename(lab.path(1, f"{name}/final"))
+        fill(lab.path(1, f"{name}/draft"))
+    assert not any(call.has_ended() for call in late.values())
+    lab.do("crash", "mount-0")
+    lab.do("heal", "mount-0")
+    outcomes = {name: call.outcome(60) for name, call in late.items()}
+    changed = [name for name in names if describe(lab.path(1, f"{name}/final")) != original]
+    expect(not changed, f"these have changed a published directory: {changed}")
+    unchanged = [name for name in late if describe(lab.path(1, f"{name}/draft")) == original]
+    expect(not unchanged and not any(outcomes.values()), f"the calls give {outcomes}; no effect: {unchanged}")
+
+
 def test_a_late_change_through_a_descriptor_follows_its_file(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("draft")

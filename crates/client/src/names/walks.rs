@@ -13,7 +13,7 @@ use std::time::Duration;
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::VolumeId;
 
-use crate::Client;
+use crate::{Client, Result};
 
 /// Meta honours a lease for longer than this after its holder has stopped using it, so a younger lookup needs no check.
 const MIN_DOUBTFUL_AGE: Duration = Duration::from_millis(250);
@@ -74,6 +74,13 @@ pub(crate) fn began() -> Option<Moment> {
 }
 
 impl Client {
+    /// When this client took over its predecessor's session with the inode's volume, if that had expired. The walks that the
+    /// predecessor had served may then be outdated. This waits for the takeover.
+    pub fn outage_of_predecessor_ended_at(&self, inode: InodeId) -> Result<Option<Moment>> {
+        let session = self.core.sessions.get(VolumeId::of(inode));
+        session.map_or(Ok(None), |session| session.outage_of_predecessor_ended_at())
+    }
+
     /// Whether this client has learned since `moment` that the inode's volume was restored from a backup.
     pub fn was_restored_since(&self, inode: InodeId, moment: Moment) -> bool {
         self.core.sessions.get(VolumeId::of(inode)).is_some_and(|session| session.was_restored_since(moment))

@@ -189,6 +189,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             self.session.floor.store(joined.join_serial.0, Ordering::Release);
         }
         self.session.rollbacks.may_have_lost_files.store(joined.may_have_lost_files, Ordering::Relaxed);
+        let _ = self.session.first_join.set((Moment::now(), joined.follows_expiry));
         self.renew(joined.join_serial, sent);
         self.joined_at = Moment::now();
         Ok(Step::Poll(joined.join_serial))

@@ -14,8 +14,8 @@ mod operations;
 mod table;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catena_os::{Mutex, thread};
@@ -61,6 +61,8 @@ pub(crate) struct Session {
     linked_at: AtomicU64,
     /// When a join last showed that the volume had been restored from a backup, in the same unit.
     restored_at: AtomicU64,
+    /// When the first join was answered, and whether it [followed an expiry](meta::Joined::follows_expiry).
+    first_join: OnceLock<(Moment, bool)>,
     /// Replies with a lower serial were made before the last join, and grant nothing.
     floor: AtomicU64,
     /// The most idle inodes that the leader wants this client to hold.
@@ -122,6 +124,7 @@ impl Session {
             expired_at: AtomicU64::new(0),
             linked_at: AtomicU64::new(0),
             restored_at: AtomicU64::new(0),
+            first_join: OnceLock::new(),
             floor: AtomicU64::new(0),
             max_holds: AtomicU32::new(u32::MAX),
             calls: Arc::default(),
@@ -176,6 +179,14 @@ impl Session {
 
     pub fn was_restored_since(&self, moment: Moment) -> bool {
         moment.0 < Duration::from_nanos(self.restored_at.load(Ordering::Acquire))
+    }
+
+    /// See [`crate::Client::outage_of_predecessor_ended_at`].
+    pub fn outage_of_predecessor_ended_at(&self) -> Result<Option<Moment>> {
+        if self.first_join.get().is_none() {
+            self.wait_until_valid()?;
+        }
+        Ok(self.first_join.get().and_then(|&(at, follows_expiry)| follows_expiry.then_some(at)))
     }
 
     /// Fails with `ESTALE` if a name of this thread's [walk](walks) has changed during an outage. No inode may be locked.

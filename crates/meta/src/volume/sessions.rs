@@ -83,6 +83,8 @@ pub struct Session {
     pub newest_level: Option<FormatLevel>,
     /// It has taken over from a session that has not told this leader which files may have stores.
     pub(super) has_unclaimed_predecessor: bool,
+    /// See [`Joined::follows_expiry`].
+    follows_expiry: bool,
     poll: Option<(Ticket, Moment)>,
     /// The silence that earlier leaders had counted before `last_heard`.
     inherited_silence: Duration,
@@ -304,6 +306,9 @@ impl Volume {
         if is_new {
             self.open_session(client)?;
             self.session(client).owes_claims_since = self.claims_owed_by(&predecessors);
+            let is_active = |it| self.tree.sessions.get(it) == Some(&SessionState::Active);
+            self.session(client).follows_expiry =
+                !predecessors.is_empty() && !predecessors.iter().any(is_active);
         }
         // A session that stays expired must inherit no waits, since it cannot expire again to end them.
         let may_inherit = |session: &Session| {
@@ -368,6 +373,7 @@ impl Volume {
             unlocked,
             overtaken,
             may_have_lost_files: self.may_have_lost_files(),
+            follows_expiry: self.session(client).follows_expiry,
         })
     }
 

@@ -1,13 +1,19 @@
 //! Tells the client by which path a change has reached its inode, so that [one that waits through an outage](Walk) cannot act on an
 //! inode that has left that path.
 
-use catena_client::{InodeId, Walk};
+use std::time::Duration;
+
+use catena_client::{InodeId, Step, Walk};
 use catena_types::Moment;
 use rustix::io::{Errno, Result};
 
-use super::Adapter;
+use super::{Adapter, ToErrno};
 use crate::fuse::abi::{InHeader, SetattrIn, opcode::*, set};
 use crate::fuse::{Request, caller};
+use crate::kernel::nodes::ROOT_NODE;
+
+/// A call that has waited through an outage for a directory's lock, with no request, makes its next one within this time.
+const MAX_WAIT_IN_KERNEL: Duration = Duration::from_secs(10);
 
 impl Adapter {
     /// Runs `serve` for a request that may lead to a change.
@@ -26,18 +32,36 @@ impl Adapter {
             _ => return serve(),
         };
         let steps = self.trails.steps_to(header.pid, &[InodeId(header.node), other]);
+        let lacks_steps = self.may_lack_outdated_steps(header, &steps, other)?;
         let has_steps = !steps.is_empty();
-        let outcome = Walk { began: self.trails.call_began_by(header.pid), steps }.guard(&mut serve);
+        let outcome = match lacks_steps {
+            true => Err(Errno::STALE),
+            false => Walk { began: self.trails.call_began_by(header.pid), steps }.guard(&mut serve),
+        };
         // The truncate of an `open` is a request of its own.
-        if header.opcode != OPEN || outcome.is_err() {
-            self.trails.forget(header.pid);
-        }
+        self.trails.record_change(header.pid, header.opcode == OPEN && outcome.is_ok());
         // `fchmod` and its like send the same requests. Their steps are an earlier call's, and the kernel would not repeat them.
-        let may_have_descriptor = has_steps && matches!(header.opcode, SETATTR | SETXATTR | REMOVEXATTR);
+        let may_have_descriptor =
+            (has_steps || lacks_steps) && matches!(header.opcode, SETATTR | SETXATTR | REMOVEXATTR);
         match outcome {
             Err(Errno::STALE) if may_have_descriptor && self.is_on_descriptor(header) => serve(),
             outcome => outcome,
         }
+    }
+
+    /// Whether an earlier serving process may have answered a part of the walk, and then lost its leases. Nothing tells which names
+    /// to check, so the kernel must walk again. It does so only once, which is why no other walk is refused on suspicion.
+    fn may_lack_outdated_steps(&self, header: InHeader, steps: &[Step], other: InodeId) -> Result<bool> {
+        let Some(first_heard) = self.trails.first_heard_before_any_change(header.pid) else {
+            return Ok(false);
+        };
+        let (inode, root) = (InodeId(header.node), self.nodes.inode(ROOT_NODE));
+        let is_reached = |inode| inode == root || steps.iter().any(|step| step.found == inode);
+        if steps.iter().map(|step| step.parent).chain([inode, other]).all(is_reached) {
+            return Ok(false);
+        }
+        let ended_at = self.client.outage_of_predecessor_ended_at(inode).errno()?;
+        Ok(ended_at.is_some_and(|at| first_heard < at + MAX_WAIT_IN_KERNEL))
     }
 
     /// Call before a request of a walk is answered. The client refuses a rename, link or removal that has waited through a

@@ -2,6 +2,8 @@
 //!
 //! A request names an inode and no path. But no entry is cached in the kernel, so the same thread has just looked up every name
 //! of the path. No request marks the start of a call, so a trail may also have the steps of earlier calls.
+//!
+//! A serving process does not inherit trails. So a thread's first change may rest on lookups that are in none.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -27,6 +29,10 @@ struct Trail {
     /// The newest first, each with whether it found a symbolic link.
     steps: VecDeque<(Step, bool)>,
     directory_checked_at: Option<Moment>,
+    /// When the first of its requests began.
+    began: Option<Moment>,
+    /// This process has served a change of the thread's, so its later walks are whole.
+    follows_change: bool,
 }
 
 impl Generations {
@@ -47,14 +53,18 @@ impl Generations {
 impl Trails {
     pub fn record(&self, thread: u32, step: Step, is_symlink: bool) {
         let mut generations = self.0.lock();
-        let steps = &mut generations.renew(thread).steps;
+        let Trail { steps, began, .. } = generations.renew(thread);
+        began.get_or_insert(step.asked_at);
         steps.truncate(MAX_STEPS - 1);
         steps.push_front((step, is_symlink));
     }
 
     /// For a directory's `GETATTR`.
     pub fn record_directory_check(&self, thread: u32, began: Moment) {
-        self.0.lock().renew(thread).directory_checked_at = Some(began);
+        let mut generations = self.0.lock();
+        let trail = generations.renew(thread);
+        trail.began.get_or_insert(began);
+        trail.directory_checked_at = Some(began);
     }
 
     /// A time at which the thread's call had begun, given that it now looks a name up, or changes one. The kernel checks the
@@ -77,9 +87,22 @@ impl Trails {
         steps
     }
 
-    pub fn forget(&self, thread: u32) {
-        let Generations { recent, older } = &mut *self.0.lock();
-        recent.remove(&thread).or_else(|| older.remove(&thread));
+    /// When this process first heard from the thread, unless it has served a change of the thread's since.
+    pub fn first_heard_before_any_change(&self, thread: u32) -> Option<Moment> {
+        match self.0.lock().get(thread) {
+            Some(Trail { follows_change: true, .. }) => None,
+            trail => Some(trail.and_then(|it| it.began).unwrap_or_else(Moment::now)),
+        }
+    }
+
+    /// The thread's change has been answered. `may_go_on` keeps the steps for a further request of the same call.
+    pub fn record_change(&self, thread: u32, may_go_on: bool) {
+        let mut generations = self.0.lock();
+        let trail = generations.renew(thread);
+        if !may_go_on {
+            *trail = Trail::default();
+        }
+        trail.follows_change = true;
     }
 }
 

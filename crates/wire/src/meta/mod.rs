@@ -302,6 +302,9 @@ pub struct Joined {
     /// As in [`Reply::Notices`].
     #[serde(default)]
     pub may_have_lost_files: bool,
+    /// The sessions that this one took over had all expired, so names that they had leased may have changed unknown to them.
+    #[serde(default)]
+    pub follows_expiry: bool,
 }
 
 /// Renews the session, and waits for notices.
