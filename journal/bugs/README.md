@@ -22,7 +22,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Some of meta's work still grows with the number of waiting calls](meta-retries-some-waiting-calls-at-every-tick.md) | hang |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
 | [Once a job has used the package, SIGTERM does not end its wait on a mount](package-keeps-sigterm-from-ending-a-wait.md) | hang |
-| [Renaming a directory of millions of files can stop its volume](rename-of-a-large-directory-stops-its-volume.md) | hang |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [`syncfs` stopped succeeding after a crash, on an emulated Linux 6.1](syncfs-stalled-on-an-emulated-kernel.md) | hang |
 | [Thousands of callers keep the mount from its own requests](thousands-of-callers-starve-the-mount.md) | hang |
@@ -88,6 +87,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The manager fell behind its requests when a rack died](manager-fell-behind-when-a-rack-died.md) | hang or crash |
 | [`mmap` on a mount deadlocks with the same process's Python client](mmap-deadlocks-with-the-package.md) | hang or crash |
 | [A read never returned while its file was often touched or reopened](read-starved-by-recalls.md) | hang or crash |
+| [Renaming a directory of millions of files can stop its volume](rename-of-a-large-directory-stops-its-volume.md) | hang |
 | [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Truncates of a file that other hosts map can stall all its calls](truncate-held-up-other-hosts.md) | hang or crash |
@@ -168,6 +168,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A core file was empty if another signal was pending](core-file-was-empty-beside-a-pending-signal.md) | lost data |
 | [Other hosts never heard of stores that a crash had dropped](crash-dropped-stores-unknown-to-other-hosts.md) | lost data |
 | [A remount or a crash forgot a refused last write, and the short save was published](crash-forgot-a-refused-write.md) | lost data |
+| [After a crash in a partition, a late `open` emptied the checkpoint that another host had published](crash-in-a-partition-let-a-late-open-empty-a-checkpoint.md) | lost data |
 | [After a crash, the later parts of an asynchronous write were served alone](crash-let-later-parts-overwrite-records.md) | lost data |
 | [Ctrl-C dropped written text, and `close` succeeded](ctrl-c-dropped-written-text.md) | lost data |
 | [Python: Ctrl-C can hide the loss that a directory's rename reports](ctrl-c-hides-a-loss-below-a-renamed-directory.md) | lost data |
@@ -645,6 +646,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A log that decoded but made no sense stopped each meta leader in turn](senseless-log-stops-each-meta-leader.md) | hang or crash |
 | [A server that listened on IPv6 could not reach etcd on IPv4](server-on-ipv6-could-not-reach-etcd.md) | hang or crash |
 | [A passing error at boot stops a server for good](server-stays-down-after-a-late-address.md) | hang or crash |
+| [Thousands of shared locks on one file stalled its volume](shared-locks-of-a-crowd-stalled-the-volume.md) | hang or crash |
 | [Shared locks starve an exclusive one](shared-locks-starve-an-exclusive-one.md) | hang |
 | [A server's death kills a Python job that does not ignore `SIGPIPE`](sigpipe-kills-a-job-when-a-server-dies.md) | hang or crash |
 | [A slow link from a leader to etcd left no leader](slow-link-to-etcd-left-no-leader.md) | hang or crash |

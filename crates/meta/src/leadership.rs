@@ -15,10 +15,11 @@ use catena_wire::manager::{self, ANNOUNCE_INTERVAL, MetaServer};
 use catena_wire::meta::{BackupPage, Error, LogPosition, Meta, Reply, Request, Response};
 use catena_wire::task::{self, sleep, timeout};
 use catena_wire::upgrade::LevelFollower;
-use catena_wire::{Credentials, Handler, Peer, conditions, encoding};
+use catena_wire::{Credentials, Handler, Peer, conditions};
 use tokio::sync::watch;
 
 use crate::drive_witnesses::{Absences, Hearing, Roster, watch_fleet};
+use crate::encoded_pages::EncodedPages;
 use crate::lineage::LineageGuard;
 use crate::log::{Page, Reader, SLACK_BYTES, read_page};
 use crate::metrics::{CallRate, Metrics};
@@ -58,6 +59,7 @@ pub struct Leadership {
     is_new_process: AtomicBool,
     was_answered: AtomicBool,
     relay: Relay,
+    pages: EncodedPages,
     metrics: Metrics,
 }
 
@@ -83,6 +85,7 @@ impl Leadership {
             is_new_process: AtomicBool::new(true),
             was_answered: AtomicBool::new(false),
             relay,
+            pages: EncodedPages::default(),
             metrics: Metrics::default(),
         }
     }
@@ -406,7 +409,7 @@ impl Handler<Meta> for Leadership {
         self.metrics.answered(&response);
         match response {
             Ok(reply) if is_witness => {
-                let (position, reply) = (term.position(), encoding::encode(&reply).into());
+                let (position, reply) = (term.position(), self.pages.encode(reply));
                 Ok(Reply::Positioned { position, reply, signature: self.signer.sign(position) })
             }
             response => response,

@@ -19,6 +19,7 @@ pub mod check;
 mod collection_failures;
 mod collector;
 mod drive_witnesses;
+mod encoded_pages;
 mod inbox;
 mod leadership;
 mod lineage;

@@ -4,6 +4,7 @@
 //! A new name always gets a higher cookie than any before it, under any meta leader. A listing stops at the highest
 //! cookie that the directory had when it began, so it ends however fast names are added or renamed.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use catena_types::InodeId;
@@ -60,9 +61,10 @@ impl Page {
         let is_kept = PAGE_BYTES.load(Relaxed) < MAX_KEPT_BYTES;
         let limit = if is_kept { PAGE_ENTRIES } else { UNKEPT_PAGE_ENTRIES };
         let operation = Operation::List { directory, after, limit };
-        let Reply::Listing(mut listing) = session.call(operation)? else {
+        let Reply::Listing(listing) = session.call(operation)? else {
             return Err(Error::unexpected_reply());
         };
+        let mut listing = Arc::unwrap_or_clone(listing);
         if let Some(last_cookie) = last_cookie {
             listing.is_last_page |= listing.entries.last().is_some_and(|entry| entry.cookie >= last_cookie);
             listing.entries.retain(|entry| entry.cookie <= last_cookie);

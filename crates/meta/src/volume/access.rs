@@ -137,12 +137,8 @@ impl Volume {
                 let parent =
                     self.tree.inode(directory)?.record.position().map_or(directory, |(parent, _)| parent);
                 let newest_cookie = within(directory).next_back().map_or(0, |(&(_, cookie), _)| cookie);
-                return Ok(Some(Reply::Listing(Listing {
-                    parent,
-                    entries,
-                    is_last_page: true,
-                    newest_cookie,
-                })));
+                let page = Listing { parent, entries, is_last_page: true, newest_cookie };
+                return Ok(Some(Reply::Listing(page.into())));
             }
             _ => false,
         };

@@ -363,7 +363,7 @@ impl Volume {
                 return self.locate(waiter.context(), *inode, bytes).map(reply);
             }
             Operation::List { directory, after, limit } => {
-                return Ok(self.tree.list(*directory, *after, *limit)?);
+                return Ok(Reply::Listing(self.listings.page(&self.tree, *directory, *after, *limit)?));
             }
             Operation::ListViews { directory, from } => {
                 return Ok(Reply::ViewPage(self.list_views(*directory, *from)?));

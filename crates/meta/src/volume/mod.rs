@@ -24,7 +24,7 @@
 //! | Clients | `sessions`, `forfeits`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions`, `Forfeits` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers`, `follower_set` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
-//! | Names and attributes | `namespace`, `attributes`, `searches` | the tree, `Searches` |
+//! | Names and attributes | `namespace`, `attributes`, `listings`, `searches` | the tree, `Listings`, `Searches` |
 //! | Advisory locks | `locks`, `lock_turns` | `LockTurns` |
 //! | Writing files | `writing`, `range_leases`, `range_index`, `proposals`, `syncs`, `gaps`, `jobs` | `RangeIndex`, `RangeRecalls`, `Jobs` |
 //! | Shared appends | `appends`, `direct_appends` | `Backlogs` |
@@ -53,6 +53,7 @@ mod inspections;
 mod jobs;
 mod journal;
 mod leases;
+mod listings;
 mod lock_turns;
 mod locked_mappings;
 mod locks;
@@ -93,6 +94,7 @@ use catena_types::{Epoch, FormatLevel, InodeId, Layout, Moment};
 use catena_wire::meta::{Error, Reply, Request, Response, Serial, Timestamp, VolumeId};
 pub use garbage::GarbageCursor;
 pub use jobs::{Job, JobError, Purpose, Work};
+pub use listings::{KEPT_PAGE_LENGTHS, MAX_KEPT_PAGES};
 pub use room::Supply;
 pub use sessions::LEASE_EXPIRES_AFTER;
 pub use snapshots::ChainReport;
@@ -234,6 +236,7 @@ pub struct Volume {
     waiters: Waiters,
     leases: Leases,
     contention: Contention,
+    listings: listings::Listings,
     lock_turns: lock_turns::LockTurns,
     followers: BTreeMap<InodeId, followers::Followers>,
     growths: BTreeMap<InodeId, followers::Growth>,
@@ -297,6 +300,7 @@ impl Volume {
             waiters: Waiters::default(),
             leases: Leases::default(),
             contention: Contention::default(),
+            listings: Default::default(),
             lock_turns: Default::default(),
             followers: BTreeMap::new(),
             growths: BTreeMap::new(),
@@ -561,6 +565,7 @@ impl Volume {
             Change::Inode { inode, .. } | Change::Layout { inode, .. } => Some(inode),
             _ => None,
         };
+        self.listings.forget_changed(&change);
         self.journal.record(&change, &self.tree);
         self.tree.apply(change);
         resized.into_iter().for_each(|inode| self.count_preallocation(inode));

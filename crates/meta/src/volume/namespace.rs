@@ -40,12 +40,12 @@ impl Tree {
         if names.iter().all(leads_there) { Ok(Reply::Done) } else { Err(Error::NotFound) }
     }
 
-    pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Reply, Error> {
+    pub(super) fn list(&self, directory: InodeId, after: u64, limit: u32) -> Result<Listing, Error> {
         self.directory(directory)?;
         let (parent, newest_cookie) = (self.parent(directory)?, self.newest_cookie(directory));
         let mut rest = self.listed_from(directory, after.saturating_add(1));
         let entries = rest.by_ref().take(limit.clamp(1, MAX_LISTED) as usize).map(entry).collect();
-        Ok(Reply::Listing(Listing { parent, entries, is_last_page: rest.next().is_none(), newest_cookie }))
+        Ok(Listing { parent, entries, is_last_page: rest.next().is_none(), newest_cookie })
     }
 
     /// The record of a live directory, or of one in a snapshot.

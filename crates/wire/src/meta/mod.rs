@@ -49,6 +49,7 @@ mod usage;
 mod view_page;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use catena_types::heartbeat::Lineage;
@@ -1083,7 +1084,7 @@ pub enum Reply {
     /// Answers an [`Operation::Create`] that set [`NewInode::renew_parent`].
     Created(Box<Created>),
     /// Answers [`Operation::List`].
-    Listing(Listing),
+    Listing(Arc<Listing>),
     /// The value of an extended attribute.
     Bytes(Bytes),
     /// The names of an inode's extended attributes.

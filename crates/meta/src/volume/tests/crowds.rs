@@ -2,7 +2,7 @@
 
 mod tailed_logs;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use catena_types::Epoch;
 
@@ -258,6 +258,26 @@ fn a_crowd_makes_one_directory() {
             let answers = crowd.serve(calls, Crowd::give_back);
             assert!(answers[0].is_ok() && answers[1..].iter().all(|it| matches!(it, Err(Error::Exists))));
         })
+    });
+}
+
+#[test]
+fn a_crowd_lists_its_own_files_and_sees_the_next_change() {
+    let list = |crowd: &mut Crowd| {
+        let pages = crowd.all_call(|_| Operation::List { directory: ROOT, after: 0, limit: 1024 });
+        let first_name = |page| match page {
+            Ok(Reply::Listing(page)) => page.entries[0].name.clone(),
+            other => panic!("{other:?}"),
+        };
+        BTreeSet::from_iter(pages.into_iter().map(first_name))
+    };
+    assert_scales(|crowd| {
+        crowd.all_call(|host| create(ROOT, &host.to_string(), new_inode(Kind::File)));
+        let steps = steps_of(|| assert_eq!(list(crowd), [b"0".to_vec()].into()));
+        let removal = crowd.send(0, unlink("0"));
+        assert!(crowd.serve(vec![removal], Crowd::give_back)[0].is_ok());
+        assert_eq!(list(crowd), [b"1".to_vec()].into());
+        steps
     });
 }
 

@@ -17,7 +17,7 @@ fn list(rig: &mut Rig, after: u64, limit: u32) -> Listing {
     let Ok(Reply::Listing(listing)) = rig.call(A, Operation::List { directory: ROOT, after, limit }) else {
         panic!()
     };
-    listing
+    Listing::clone(&listing)
 }
 
 #[test]

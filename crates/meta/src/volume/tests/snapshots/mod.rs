@@ -59,7 +59,7 @@ impl Rig {
                 panic!("{directory} cannot be listed")
             };
             assert!(page.entries.iter().all(|entry| entry.cookie <= page.newest_cookie));
-            entries.extend(page.entries);
+            entries.extend_from_slice(&page.entries);
             if page.is_last_page {
                 return entries;
             }
