@@ -58,6 +58,7 @@ pub struct World {
     pub chains: Vec<Chain>,
     pub published: Vec<(u64, Chain)>,
     pub avoid: Vec<TargetId>,
+    pub link_queues: manager::LinkQueues,
     pub chains_sent: usize,
     /// The manager has so many pages to send that it never answers this client.
     pub pages_are_late: bool,
@@ -178,6 +179,7 @@ impl Handler<Manager> for Node {
             chain_count: world.chains.len() as u32,
             chains: page.into_iter().map(|(_, chain)| manager::PackedChain::new(&chain)).collect(),
             avoid: world.avoid.clone(),
+            link_queues: world.link_queues.clone(),
             ..Default::default()
         }))
     }

@@ -43,3 +43,33 @@ fn new_data_keeps_off_a_chain_with_fewer_copies_than_most() {
     eventually(|| !cluster.client.looks_healthy(CHAIN));
     assert_eq!(cluster.client.choose_chains(20, &[]).len(), 19);
 }
+
+#[test]
+fn an_overloaded_servers_chains_are_left_only_while_others_are_free_of_it() {
+    let cluster = cluster();
+    let client = &cluster.client;
+    let is_left = |&id: &ChainId| client.has_less_loaded_alternative(id);
+    let all = client.choose_chains(20, &[]);
+    cluster.world().link_queues.overloaded = vec![cluster.members[5].address];
+    eventually(|| all.iter().any(is_left));
+    let left = Vec::from_iter(all.iter().copied().filter(is_left));
+    assert_eq!(uses(&cluster, &left), [4, 4, 4, 4, 4, 10]);
+    assert_eq!(uses(&cluster, &client.choose_chains(10, &[]))[5], 0);
+    // A stripe over the cluster keeps them, or a long checkpoint's layout would grow with every burst.
+    assert!(left.iter().all(|&id| client.looks_healthy(id)));
+
+    cluster.world().link_queues.overloaded = cluster.members[2..].iter().map(|it| it.address).collect();
+    eventually(|| !all.iter().any(is_left));
+    assert_eq!(client.choose_chains(20, &[]).len(), 20);
+}
+
+#[test]
+fn a_write_may_be_part_of_a_burst_until_a_manager_has_said_otherwise_or_is_gone() {
+    let (mut cluster, long) = (cluster(), Duration::from_secs(3600));
+    eventually(|| cluster.client.may_be_saturated(Duration::ZERO));
+    assert!(!cluster.client.may_be_saturated(long) && !cluster.client.is_saturated());
+    cluster.world().link_queues.is_saturated = true;
+    eventually(|| cluster.client.is_saturated() && cluster.client.may_be_saturated(long));
+    cluster.manager = None;
+    eventually(|| !cluster.client.is_saturated() && !cluster.client.may_be_saturated(Duration::ZERO));
+}

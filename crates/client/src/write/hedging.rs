@@ -33,6 +33,8 @@ pub enum Exemption {
     None,
     /// The chain looks healthy, so the delay may be random.
     Chance,
+    /// The same, and thousands of hosts may have begun to write with this one. Only its peers can show it to be late.
+    Burst,
     /// The servers' links are saturated. Thousands of hosts may each be waiting for their only write, and second copies
     /// would delay them all.
     FullLinks,
@@ -63,7 +65,7 @@ impl Hedging {
         // The first writes of a burst to finish are its quickest, so they do not show the median yet.
         let lag = match peers.get(peers.len().max(self.under_way.min(PEERS_KEPT)) / 2) {
             Some(&median) if peers.len() >= PEERS_NEEDED => median * LAG_FACTOR + LAG_SLACK,
-            _ if exemption == Exemption::FullLinks => return false,
+            _ if matches!(exemption, Exemption::Burst | Exemption::FullLinks) => return false,
             // Writes to several healthy chains that are all late are waiting for this host's own link.
             _ if exemption == Exemption::Chance && peers.is_empty() && self.under_way >= PEERS_NEEDED => {
                 return false;
@@ -128,6 +130,12 @@ mod tests {
     fn a_lone_write_is_hedged_unless_links_are_full() {
         assert!(Hedging::default().should_hedge(BYTES, at(0), at(5000), Exemption::Chance));
         assert!(!Hedging::default().should_hedge(BYTES, at(0), at(5000), Exemption::FullLinks));
+    }
+
+    #[test]
+    fn in_what_may_be_a_burst_only_its_peers_show_a_write_to_be_late() {
+        assert!(!Hedging::default().should_hedge(BYTES, at(0), at(5000), Exemption::Burst));
+        assert!(after_peers_that_took(20).should_hedge(BYTES, at(0), at(100), Exemption::Burst));
     }
 
     #[test]

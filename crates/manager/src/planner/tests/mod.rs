@@ -1,6 +1,7 @@
 //! Scenarios, played against stand-in servers. All along, `cluster` checks that no replica holds a lease
 //! for a chain that has gone on without it.
 
+mod bursts;
 mod cluster;
 mod failures;
 mod outages;
