@@ -8,8 +8,8 @@
 
 **Cause.** Meta kept only the end of a file's highest refused write, and took it for made good once the file reached that far and had that chunk.
 
-**Fix.** Meta keeps each refused range (`meta/src/volume/refused_writes.rs`). A grant tells the client where those lie, and the client reports each write among them. A truncate ends only the ranges that it cuts off.
+**Fix.** Meta keeps each refused range (`meta/src/volume/refused_writes.rs`). A grant tells the client where those lie, and the client reports each write among them once it is durable. Our first version reported it sooner, and an outside test then published a short file by killing the host in a synchronous write or after an append. A truncate ends only the ranges that it cuts off.
 
-**Cost.** In such a file, writes return no sooner than they are buffered, and those among the refused bytes wait for meta. Stores to a mapping make no range good, nor do the writes of a host that has kept its lease since before the refusal. The rename then fails, until `sync FILE`.
+**Cost.** In such a file, each write among the refused bytes is synced, and waits for meta. [Some ways of writing them go unnoticed](mended-save-still-counts-as-short.md).
 
-**Test.** `test_a_refused_write_counts_until_its_own_bytes_are_written` in `testing/regressions/test_short_saves.py`.
+**Test.** `test_a_refused_write_counts_until_its_own_bytes_are_written` in `testing/regressions/test_short_saves.py`. `test_a_refused_write_is_made_good_only_by_durable_bytes` covers the early report.

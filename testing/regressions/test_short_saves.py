@@ -322,6 +322,31 @@ def test_a_refused_write_counts_after_a_crash_before_its_close(lab: Lab) -> None
     expect(is_eio(outcome := attempt(os.rename, there, beside(there))), f"the rename gives {outcome}")
 
 
+def test_a_refused_write_is_made_good_only_by_durable_bytes(lab: Lab) -> None:
+    lab.up()
+    set_quota(lab)
+    here, there = lab.paths("draft")
+    size = fill(here)
+    lab.admin("quota", "--volume", 0, "--bytes", 8 * QUOTA)
+    log = os.open(here, os.O_WRONLY | os.O_APPEND)
+    wait_until(lambda: attempt(os.write, log, bytes(MIB)) == MIB, "there is room")
+    lab.crash("mount-0")
+    expect(len(read_file(there)) == size + MIB, "the bytes that made the save whole are gone")
+
+
+@known_issue("mended-save-still-counts-as-short")
+def test_a_save_that_was_made_again_before_the_refused_descriptor_closed_is_published(lab: Lab) -> None:
+    lab.up()
+    draft = lab.path(0, "draft")
+    lab.admin("quota", "--volume", 0, "--bytes", 1)
+    refused = os.open(draft, os.O_WRONLY | os.O_CREAT)
+    assert attempt(os.write, refused, bytes(MIB)).errno == errno.EDQUOT
+    set_quota(lab)
+    write_file(draft, bytes(MIB))
+    os.close(refused)
+    expect((outcome := attempt(os.rename, draft, beside(draft))) is None, f"the rename gives {outcome}")
+
+
 def test_syncfs_works_once_another_host_has_deleted_the_file_that_lost_writes(lab: Lab) -> None:
     lab.up()
     os.write(writer := opened(lab.path(0, "draft")), b"unsynced")

@@ -73,12 +73,10 @@ impl Core {
         outcome.map(|_| file.forget_refusal())
     }
 
-    /// For a write that has been accepted. If the report fails, the file only goes on counting as short.
+    /// For a write that is durable. If the report fails, the file only goes on counting as short.
     pub fn report_made_good(&self, inode: &Inode, state: &mut Guard<'_>, Range { start, end }: Range<u64>) {
-        if state.refused_span.is_some_and(|span| span.0 < end && start < span.1) {
-            let operation = Operation::ReportRefusedWrite { inode: inode.id, start, end, is_made_good: true };
-            _ = Guard::unlocked(state, || inode.session.call(operation));
-        }
+        let operation = Operation::ReportRefusedWrite { inode: inode.id, start, end, is_made_good: true };
+        _ = Guard::unlocked(state, || inode.session.call(operation));
     }
 
     /// Call before pages are read. Programs that share memory through a file rebuild it after a host's death.

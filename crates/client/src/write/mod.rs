@@ -370,12 +370,16 @@ impl Core {
             self.announce_size_soon(&file.inode, state);
         }
         let offset = outcome.map_err(|error| error.after_change_if(has_begun))?;
-        if write.must_commit {
+        let start = write.position.offset().and(position.offset()).unwrap_or(offset);
+        let written = start..start.saturating_add(bytes.len() as u64);
+        let makes_good = state.refused_span.is_some_and(|span| span.0 < written.end && start < span.1);
+        if write.must_commit || makes_good {
             self.committing(&file.inode, state, Self::sync).map_err(Error::after_partial_change)?;
             write.check_errors(state)?;
         }
-        let start = write.position.offset().and(position.offset()).unwrap_or(offset);
-        self.report_made_good(&file.inode, state, start..start.saturating_add(bytes.len() as u64));
+        if makes_good {
+            self.report_made_good(&file.inode, state, written);
+        }
         let end = write.position.offset().map(|offset| offset + write.bytes.len() as u64);
         let size = state.attributes.size;
         state.long_writes.record_step(end, size);

@@ -48,7 +48,7 @@ impl Volume {
         }
     }
 
-    /// For bytes that have been written or cut off. If that write is dropped, the file has dropped writes instead.
+    /// For bytes that have been written durably, or cut off.
     pub(super) fn forget_refused_writes(&mut self, inode: InodeId, bytes: Range<u64>) {
         if self.ends_short(inode) && !bytes.is_empty() {
             self.set_refused(inode, without(self.refused(inode), bytes));
