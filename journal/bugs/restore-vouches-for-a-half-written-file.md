@@ -9,9 +9,9 @@ A restore loses what came after the backup, but nothing tells this file from a f
 
 **Cause.** By reading: `record_unsynced_as_dropped` (`meta/src/restore/mod.rs`) marks only the files whose writer had unsynced writes at the backup.
 
-**Fix.** The restore's survey sees every chunk and its length. A file that had an owner at the backup, and has bytes on the drives that the backup does not name, is listed and gets dropped writes, as if its writer had died (`shows_unfinished` in `meta/src/restore/damage.rs`).
+**Fix.** The restore's survey sees every chunk and its length. A file that had an owner at the backup, and has bytes on the drives that the backup does not name, is listed. From level 8 it also counts as a log that has lost its tail, so its own sync or rename fails (`shows_unfinished` in `meta/src/restore/damage.rs`).
 
-**Cost.** A log that one host was writing is reported too, until `sync FILE`.
+**Cost.** A log that one host was writing is reported too, until `sync FILE`. A backup cannot tell a log from a checkpoint, so the rename of a directory above fails only once. Our first version refused it for good, and made every running job's log unreadable.
 
 **Left.** A backup does not say who has a file open, only who has a write lease. So this misses a file that several hosts were writing with everything synced, and one whose lease a reader had just recalled.
 We first counted shared leases too. They outlast a `close`, so the random test of restores got an error for a finished file. The leader knows who has each file open for writing, and could log that when a backup begins.

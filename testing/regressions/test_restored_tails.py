@@ -32,6 +32,20 @@ def test_a_file_that_its_writer_finished_after_the_backup_does_not_sync_cleanly_
         sync(lab.path(1, name))
 
 
+def test_a_running_jobs_log_fails_its_directorys_rename_only_once_after_a_restore(lab: Lab) -> None:
+    lab.up()
+    lab.path(0, "run").mkdir()
+    os.write(log := os.open(lab.path(0, "run/log"), os.O_WRONLY | os.O_CREAT | os.O_APPEND), b"one")
+    os.fsync(log)
+    back_up(lab)
+    os.write(log, b"two")
+    os.close(log)
+    restore(lab)
+    renames = [attempt(os.rename, lab.path(1, "run"), lab.path(1, "old"), seconds=60) for _ in range(2)]
+    expect(is_io_error(renames[0]) and renames[1] is None, f"two renames give {renames}")
+    assert read_file(lab.path(1, "old/log")) == b"one"
+
+
 @known_issue("restore-vouches-for-a-half-written-file")
 def test_a_half_written_file_that_was_read_before_the_backup_does_not_sync_cleanly(lab: Lab) -> None:
     lab.up()

@@ -4,7 +4,7 @@
 //! - A chunk that has been cut short lacks some bytes. The file's record lists those as lost.
 //! - A dense file's chunk that was short before the backup counts as missing, since a returning drive may yet fill it.
 //! - A chunk that has been overwritten is in doubt.
-//! - A file that was being written, and whose writer went on, is *unfinished*. It has dropped writes, as if that writer had died.
+//! - A file that was being written, and whose writer went on, is *unfinished*. It has lost its tail, as if that writer had died.
 //!
 //! Each chunk says when it was last [changed in place](InPlaceChange), so none of this is a guess.
 

@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::damage::BackupTime;
 use crate::lineage::{LineageGuard, UNKNOWN_ANSWER, read_lineage_id, write_lineage_id};
 use crate::log::{Group, Page, Reader, Writer, read_page};
-use crate::tree::{Change, LastWrite, SyncState, Tree, WritePattern};
+use crate::tree::{Change, Flaw, LastWrite, SyncState, Tree, WritePattern};
 use crate::volume::{LEASE_EXPIRES_AFTER, indexes};
 
 /// How long to wait for the old meta servers to go. The manager lists one for ten seconds after it has
@@ -312,4 +312,15 @@ async fn write_log(leader: &Leader, tree: &Tree, era: Era) -> Result<u64> {
     }
     leader.commit(full).await?;
     Ok(log.revision())
+}
+
+/// The files may be logs, which must stay readable and keep no directory from being renamed for good.
+fn record_lost_tails(tree: &mut Tree, era: Era, mut files: BTreeSet<InodeId>) {
+    if tree.format_level.allows(Feature::StoredFlaws) {
+        files.retain(|inode| !tree.sync_states.contains_key(inode));
+        for &inode in &files {
+            tree.flaws.entry(inode).or_insert(Flaw::LostTail { dropped: Serial(era.first_epoch().0) });
+        }
+        record_dropped(tree, era, files);
+    }
 }
