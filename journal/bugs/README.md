@@ -7,9 +7,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [The `close` of a descriptor with `O_APPEND` covers no other host's writes](appenders-close-covers-no-other-host.md) | lost data |
 | [For a second after a writer closes a copy of its descriptor, other hosts' writes are not durable](closed-copy-lets-other-hosts-buffer.md) | lost data |
 | [On a large cluster, the writes of the last 22 s can be lost unnoticed if all their drives forget them](commit-counts-are-saved-late-on-a-large-cluster.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
+| [`rm` and `shutil.move` that wait through a restore can still destroy the only whole checkpoint](tools-outlast-a-restore.md) | lost data |
 | [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [A killed process's write can land in some of its chunks only](killed-shared-write-skips-a-chunk.md) | wrong answer |
@@ -42,6 +44,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A remount just before a failover can report a loss that did not happen](handover-before-a-failover-reports-a-loss.md) | needless error |
 | [A killed Python job keeps the space of files that it had closed](killed-job-keeps-deleted-files.md) | broken promise |
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
+| [A save whose refused bytes have been written again can still count as short](mended-save-still-counts-as-short.md) | needless error |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [After a failover, a link that an earlier call had followed can give a change `ESTALE`](old-link-uses-up-the-kernels-retry.md) | needless error |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
@@ -70,6 +73,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: `flush` and `close` succeeded without text that `write` had accepted](flush-succeeded-without-refused-text.md) | lost data |
 | [A full layout dropped writes that had returned](full-layout-dropped-accepted-writes.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
+| [A schedule deleted a checkpoint's last whole snapshot, if its job had removed it before saving again](schedule-sought-a-file-only-by-its-inode.md) | lost data |
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
 | [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
@@ -296,7 +300,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A chain that resumes from an older copy loses a fence, and the fenced write lands](rollback-loses-a-fence.md) | lost data |
 | [A schedule deleted the only snapshot that had a file's good version](schedule-deleted-a-files-last-good-snapshot.md) | lost data |
 | [While dead chains await the operator, a schedule deletes the snapshots that could restore their files](schedule-deletes-snapshots-while-chains-are-down.md) | lost data |
-| [A schedule deleted a checkpoint's last whole snapshot, if its job had removed it before saving again](schedule-sought-a-file-only-by-its-inode.md) | lost data |
 | [A scheduled snapshot failed a cut-off host's descriptors, and dropped its stores](schedule-took-a-cut-off-hosts-synced-files.md) | lost data |
 | [A search that missed a file on an abandoned chain ended the checks of syncs and renames](search-misses-a-file-on-an-abandoned-chain.md) | lost data |
 | [A repeated move between volumes published a file with dropped writes](second-move-published-a-file-with-dropped-writes.md) | lost data |
