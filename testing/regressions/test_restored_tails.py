@@ -41,6 +41,8 @@ def test_a_running_jobs_log_fails_its_directorys_rename_only_once_after_a_restor
     os.write(log, b"two")
     os.close(log)
     restore(lab)
+    # A rename fails if it begins before its host has learned of the restore.
+    assert attempt(read_file, lab.path(1, "run/log"), seconds=60) == b"one"
     renames = [attempt(os.rename, lab.path(1, "run"), lab.path(1, "old"), seconds=60) for _ in range(2)]
     expect(is_io_error(renames[0]) and renames[1] is None, f"two renames give {renames}")
     assert read_file(lab.path(1, "old/log")) == b"one"

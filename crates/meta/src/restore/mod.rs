@@ -243,7 +243,10 @@ fn record_unsynced_as_dropped(tree: &mut Tree, era: Era) {
             && tree.sync_states.get(inode).copied().unwrap_or_default().unsynced > Unsynced::Nothing
     });
     let shared = tree.range_leases.keys().map(|key| key.0).chain(tree.early_appends.keys().map(|key| key.0));
-    let files = owned.chain(shared).collect();
+    let files = BTreeSet::from_iter(owned.chain(shared));
+    let has_only_appends =
+        |inode: &InodeId| tree.sync_states.get(inode).is_some_and(|it| it.unsynced == Unsynced::Appends);
+    record_lost_tails(tree, era, files.iter().copied().filter(has_only_appends).collect());
     record_dropped(tree, era, files);
 }
 
@@ -317,7 +320,7 @@ async fn write_log(leader: &Leader, tree: &Tree, era: Era) -> Result<u64> {
 /// The files may be logs, which must stay readable and keep no directory from being renamed for good.
 fn record_lost_tails(tree: &mut Tree, era: Era, mut files: BTreeSet<InodeId>) {
     if tree.format_level.allows(Feature::StoredFlaws) {
-        files.retain(|inode| !tree.sync_states.contains_key(inode));
+        files.retain(|inode| tree.sync_states.get(inode).is_none_or(|it| it.dropped.is_none()));
         for &inode in &files {
             tree.flaws.entry(inode).or_insert(Flaw::LostTail { dropped: Serial(era.first_epoch().0) });
         }
