@@ -81,6 +81,7 @@ that earlier entries use. These recur everywhere:
 | [A queue for each drive](drive-queues.md) | Containing a hung drive, and sharing a busy one among reads, writes and repair |
 | [Lent writes and cut-through](lent-writes.md) | Sending a write without copying it, and forwarding it as it arrives |
 | [When all hosts read one file](crowds.md) | Filling every link during the restore of a checkpoint |
+| [A server at the start of a burst](server-bursts.md) | What writes wait for before they reach the drive |
 | [Reads beside a checkpoint](reads-beside-a-checkpoint.md) | Where they wait, and why priority for them only slows the checkpoint |
 | [Large layouts](large-layouts.md) | Merging two layouts of many runs in one pass |
 | [A slow disk](slow-disks.md) | Keeping one slow drive from slowing a whole checkpoint |

@@ -1,6 +1,7 @@
 //! The drive against a reference model: in health, across crashes, and with bits flipped.
 
 mod behaviour;
+mod bursts;
 mod caching;
 mod checks;
 mod crashes;
