@@ -82,7 +82,7 @@ that earlier entries use. These recur everywhere:
 | [Lent writes and cut-through](lent-writes.md) | Sending a write without copying it, and forwarding it as it arrives |
 | [When all hosts read one file](crowds.md) | Filling every link during the restore of a checkpoint |
 | [A server at the start of a burst](server-bursts.md) | What writes wait for before they reach the drive |
-| [Reads beside a checkpoint](reads-beside-a-checkpoint.md) | Where they wait, and why priority for them only slows the checkpoint |
+| [Reads beside a checkpoint](reads-beside-a-checkpoint.md) | Where they wait, and a window on writes that shortens the slowest ones |
 | [Large layouts](large-layouts.md) | Merging two layouts of many runs in one pass |
 | [A slow disk](slow-disks.md) | Keeping one slow drive from slowing a whole checkpoint |
 | [Media errors](media-errors.md) | Repairing unreadable sectors, in file data and in a drive's log |

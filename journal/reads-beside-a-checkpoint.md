@@ -2,7 +2,8 @@
 
 **Summary.** While a checkpoint was written, the training job's reads fell to about a third. We looked for the queue in which they wait, and tried to let them pass it in four places.
 On one machine, each way gave the reads only what it took from the checkpoint, because both are limited by the same cores and memory. What helped was to make [writes cheaper](lent-writes.md): reads during a checkpoint
-rose from 1.7-1.9 to 2.3-2.5 GiB/s, and the checkpoint from 2.0 to 2.2-2.3. So no limit on writes is in the product. **The aim of keeping 60% of the reads is missed.**
+rose from 1.7-1.9 to 2.3-2.5 GiB/s, and the checkpoint from 2.0 to 2.2-2.3. **The aim of keeping 60% of the reads is missed.**
+We later found that the *slowest* reads and appends gain far more than the checkpoint loses if hosts send fewer chunks at once. So the product has [a window that follows the reads](#a-window-that-follows-the-reads).
 
 ## Where reads wait
 
@@ -64,6 +65,53 @@ An earlier prototype, whose code is lost, kept fewer chunks in flight while its 
 That is the same trade. We require a checkpoint that is no slower than that of 0.3.0, which rules out the second row. The third would spend the tenth that lending has gained.
 We left it out, because five chunks match that rate only at this machine's latency. Where a chunk takes 40 ms, as on busy drives, they would limit a host that reads to 0.5 GiB/s, however many drives there are.
 One turn for each drive has a like flaw: a device with a long latency needs more than 1 MiB in flight.
+
+## A second search
+
+One build had fourteen switches. Under `from-drives train --gibps 100 --checkpoint-every 3`, each was set at random for each period of 3 s, and we fitted their effects to 102 periods.
+The machine had 32 AMD EPYC cores and ran nothing else. Cells are 100 times the change in the logarithm, so -69 is a half. The last four columns are the longest of each kind in a period.
+
+| Switch | Rate | The checkpoint's time | Mapped | Small calls | Whole | Append |
+|---|--:|--:|--:|--:|--:|--:|
+| **Five chunks in flight, not 32** | +2.1 | +11 | **-26** | **-53** | **-71** | **-169** |
+| `SCHED_IDLE` while a thread moves a large write | +1.9 | +4 | -7 | -18 | -11 | +1 |
+| One large write at a time in each drive's `pwrite` | -0.2 | +2 | -4 | -10 | -14 | -24 |
+| Allocate 64 MiB at once | -0.6 | 0 | +2 | +7 | +3 | -4 |
+| `O_NOATIME` on the data files | +0.9 | -3 | +1 | +1 | +14 | +6 |
+| No cut-through | -0.4 | 0 | -5 | +6 | +3 | -4 |
+| Nothing enters the servers' caches | +1.6 | 0 | -5 | +1 | -5 | +15 |
+| Read at least a third of a run ahead | -2.3 | +7 | +5 | -12 | +1 | +10 |
+| Always fetch ahead in the background | **-8.8** | +2 | +1 | +4 | +2 | -10 |
+| Page faults read 1 MiB | -0.5 | +2 | -3 | +3 | +1 | -1 |
+| Two of each mount's threads spin for requests | +0.4 | -1 | +10 | -8 | +3 | -11 |
+| 24 receiving threads, not 6 | +0.5 | 0 | +13 | -15 | -4 | -3 |
+| Time slices of 0.3 ms for reads | -1.4 | 0 | +4 | -5 | 0 | -13 |
+| The machine always counts as busy | +0.1 | +4 | -6 | +1 | -2 | -7 |
+| Standard error | 1.3 | 2.8 | 4 | 4 | 5 | 10 |
+
+**Wrong guess.** A third of the cores are idle, and a FUSE request that does nothing takes about 0.3 ms, so we expected spinning to raise the rate. Nothing did, and only extra copies or hand-offs lowered it.
+The tail is another matter. Three hosts had 96 chunks in flight where 15 keep this machine busy, and a sample in small calls or page faults waits behind the rest at each of its many steps.
+
+## A window that follows the reads
+
+A fixed five has [the flaw above](#a-write-window-on-the-host). So [the window](../crates/client/src/write/window.rs) is narrow only while the host's own reads wait a quarter longer than they did before the burst. Otherwise it doubles, after 16 reads or 0.1 s, up to 32.
+A host that was not reading is not limited, and one whose writes do not disturb its reads soon is not. Shorter writes than a chunk count by their length, and sends that have taken a quarter of a second do not count.
+
+We also considered following the writes' own latency, as TCP Vegas does. That would limit a lone writer on drives that others keep busy, where it does no harm. It was not built.
+
+The same trial, with 78 periods. Cells are ratios to no window, and the narrower ones are the same rule scaled down:
+
+| The narrowest window | Rate | The checkpoint's time | Mapped | Small calls | Whole | Append |
+|---|--:|--:|--:|--:|--:|--:|
+| **4: chosen** | 0.99 | 1.19 | 0.75 | 0.61 | 0.55 | 0.27 |
+| 3 | 1.02 | 1.27 | 0.70 | 0.58 | 0.49 | 0.16 |
+| 2 | 1.02 | 1.55 | 0.63 | 0.52 | 0.47 | 0.16 |
+
+**It costs the checkpoint a fifth** on this machine, which is more than lending had gained. We took that, because the job waits for its samples and appends, and its checkpoint is written in the background.
+A host whose reads become slower for another reason, in the middle of a long burst, also keeps a narrow window until the burst ends.
+
+In that trial, reading half as far ahead changed the longest mapped sample by -15 and the longest in small calls by +13, and page faults of 256 KiB changed the former by +12.
+`O_NOATIME`, keeping nothing in the hosts' caches, and replacing nothing in the servers' changed nothing that we could measure.
 
 ## What is left
 
