@@ -262,7 +262,7 @@ impl BufferBudget {
     fn take(&self, length: usize) -> Option<(Buffer, Charge)> {
         let bytes = length.next_multiple_of(HUGE_PAGE_BYTES);
         let (before, charge) = (self.0.fetch_add(bytes, Relaxed), Charge { total: self.0.clone(), bytes });
-        (before + bytes <= READ_BUFFER_BYTES).then(|| (Buffer::new(bytes), charge))
+        (before + bytes <= READ_BUFFER_BYTES).then(|| (Buffer::faulted_in(bytes), charge))
     }
 }
 

@@ -113,6 +113,15 @@ impl Memory {
         }
     }
 
+    /// Stores to each page of the first `bytes`.
+    fn faulted_in(self, bytes: usize) -> Self {
+        for offset in (0..bytes.min(self.layout.size())).step_by(ALIGNMENT_BYTES) {
+            // SAFETY: the offset is within the allocation, which this owns.
+            unsafe { self.start.add(offset).write_volatile(0) };
+        }
+        self
+    }
+
     /// Whether freeing this leaves its pages unchanged to whoever still holds them.
     ///
     /// A source frees memory by punching a hole, and uses its addresses again. If a socket holds a huge page that reaches
@@ -176,9 +185,21 @@ pub struct Buffer {
 
 impl Buffer {
     pub fn new(length: usize) -> Self {
+        Self::recycled_or(length, Memory::new)
+    }
+
+    /// For a buffer that a system call is about to fill. New memory is faulted in first.
+    ///
+    /// A fault inside a system call holds the lock of the whole process's memory map, and from Linux 6.4 a program's own
+    /// fault does not. In a burst of such calls, any thread that maps memory or starts another would wait behind them all.
+    pub fn faulted_in(length: usize) -> Self {
+        Self::recycled_or(length, |size| Memory::new(size).faulted_in(length))
+    }
+
+    fn recycled_or(length: usize, new: impl FnOnce(usize) -> Memory) -> Self {
         let size = Self::allocated_for(length);
         let recycled = POOL.lock().take(size);
-        let memory = Some(recycled.unwrap_or_else(|_evicted| Memory::new(size)));
+        let memory = Some(recycled.unwrap_or_else(|_evicted| new(size)));
         Self { memory, skew: 0, length, is_counted: true }
     }
 
@@ -215,8 +236,8 @@ impl Buffer {
     /// Puts new memory for a buffer of this length into the pool, with its pages faulted in.
     pub fn prefault_into_pool(length: usize) {
         let size = Self::allocated_for(length);
-        let mut buffer = Self { memory: Some(Memory::new(size)), skew: 0, length: size, is_counted: false };
-        buffer.iter_mut().step_by(ALIGNMENT_BYTES).for_each(|byte| *byte = 1);
+        let memory = Some(Memory::new(size).faulted_in(size));
+        drop(Self { memory, skew: 0, length: size, is_counted: false });
     }
 
     /// Freed buffers are kept only while all of this process's, in use or not, add up to no more than this.
@@ -304,6 +325,8 @@ impl Drop for Buffer {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use super::*;
 
     #[test]
@@ -314,6 +337,18 @@ mod tests {
             assert!(SKEW_BYTES + length <= reserved_bytes(size));
             buffer.fill(7);
             assert_eq!((buffer.as_ptr().addr() % ALIGNMENT_BYTES, buffer.len()), (SKEW_BYTES, length));
+        }
+    }
+
+    #[test]
+    fn a_new_buffer_for_a_system_call_has_all_its_pages() {
+        // No other test uses this size, so the pool has none.
+        let (buffer, page) = (Buffer::faulted_in(32 << 20), PageSize::of_this_machine().bytes());
+        let page_map = std::fs::File::open("/proc/self/pagemap").unwrap();
+        for address in buffer.iter().step_by(page).map(|byte| std::ptr::from_ref(byte).addr()) {
+            let mut entry = [0; 8];
+            page_map.read_exact_at(&mut entry, (address / page * size_of::<u64>()) as u64).unwrap();
+            assert!(u64::from_ne_bytes(entry) >> 62 != 0, "a page is neither present nor swapped out");
         }
     }
 

@@ -31,7 +31,7 @@ struct Filled(Filling);
 impl Filling {
     /// `companion` is dropped with the memory, once nothing refers to that.
     pub fn new(length: usize, companion: impl Send + Sync + 'static) -> Self {
-        let mut buffer = Buffer::new(length);
+        let mut buffer = Buffer::faulted_in(length);
         let (start, _companion) = (buffer.as_mut_ptr(), Box::new(companion));
         Self {
             memory: Arc::new(Memory { start, length, _buffer: Lender::new(buffer), _companion }),
