@@ -27,6 +27,7 @@ A profile of 300 appenders and 50 tailers was flat. Meta spent about 90 µs on e
 | **A notice has the durable size** | A fetch gives no more. The follower fetches after all if it has heard of the file since, as after a truncate. | Sending the latest size once it is durable. Built first: a busy log always has two commits ahead of it, so rounds came only at every second commit. |
 | **Those answers wait for no later commit** | The record's outcome is in the same commit as its size. | |
 | **A read stops at the size that it learnt first,** if meta says afterwards that the write epoch has had only appends | Only an overwrite can make the bytes newer than the size. | Asking only once. The first overwrite would then have to wait for every reader, even a dead one. |
+| **A host that appends and also reads** fetches no size if its own notice has raised its kernel's to the record's end | The append has shown no more than that end. The mount's model of the kernel checks this rule. | Raising to that end without a fetch. Another host's truncate may have removed it. |
 | **Indexes** of the followers by size, and of the backlog's acknowledged records | | |
 
 A lone appender no longer returns early beside a follower. Its announcement waited for the record to be durable anyway.

@@ -124,6 +124,8 @@ pub struct WriteOptions<'caller> {
     /// Called if the write goes to the file's true end instead of the kernel's offset. If this client follows the file,
     /// `accepted` is then not called, because the kernel's size must be raised before the write returns.
     pub moved: Option<&'caller dyn Fn()>,
+    /// Called after that with the record's end, if meta has told the file's followers of it. The file is locked meanwhile.
+    pub announced: Option<&'caller dyn Fn(u64)>,
     /// Memory that the client may send from without copying. The write's bytes must lie within it.
     pub zero_copy: Option<&'caller ZeroCopyBuffer>,
     /// The caller will call [`Client::sync_own_writes`] before it tells anyone that the write has succeeded.
@@ -469,6 +471,8 @@ impl Core {
                 let may_return_early = matches!(write.position, Position::AnyEnd) && !write.is_synchronous();
                 self.append_shared(inode, state, bytes, may_return_early).and_then(|appended| {
                     write.is_announced = appended.is_announced;
+                    let announced = write.write_options.announced.filter(|_| appended.is_announced);
+                    announced.inspect(|announced| announced(appended.offset + bytes.len() as u64));
                     state.try_save().map(|()| Some(appended.offset))
                 })
             }

@@ -97,6 +97,8 @@ impl Adapter {
         let options = WriteOptions {
             accepted: Some(&accepted),
             moved: Some(&|| shown.set(Shown::Append)),
+            // This host's own notice has usually raised the size by then, which spares a fetch.
+            announced: Some(&|end| shown.set(Shown::Size(end))),
             zero_copy,
             ends_with_sync: request.flags & libc::O_DSYNC != 0,
         };

@@ -181,7 +181,8 @@ impl World {
                 self.true_size = self.true_size.max(end);
                 let (shown, trusts) = match end == size + 1 {
                     true => (Shown::Write { request, end: size + 1 }, Bug::TrustsKernelToCountWrites),
-                    false => (Shown::Append, Bug::TrustsKernelToCountAppends),
+                    // An append whose end is unknown raises the size more often than this.
+                    false => (Shown::Size(end), Bug::TrustsKernelToCountAppends),
                 };
                 let misses_rest = self.mount.may_miss(shown.rest_of_file(self.true_size))
                     && bug != Some(Bug::ChangesShowOnlyTheirEnd);
