@@ -36,7 +36,7 @@ This is a test build against a release build. Times are in seconds: the median, 
 | 64 ranks that start 10 ms apart | 3.2 (2.3-3.3) | 1.4 (1.4-1.5) |
 | 64 ranks that start together (the script's first version) | 0.85 (0.82-5.3) | 1.2 (1.2-1.2) |
 
-The ranks only imitate PyTorch's calls, and starve less than PyTorch did, which was not run again. Ranks that start together mostly have their exclusive locks before anyone polls.
+The ranks only imitate PyTorch's calls, and starve less than PyTorch did, which was not run again then. [It now takes 19 s](checkpoint-directories.md#what-stands-in-the-way). Ranks that start together mostly have their exclusive locks before anyone polls.
 
 The floor is one commit for the holders' unlocks and one for the grant. The rendezvous needs 128 exclusive locks in a row, each with a lock, an append and an unlock, and a round of readers between them.
 

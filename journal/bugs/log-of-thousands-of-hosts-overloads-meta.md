@@ -17,4 +17,4 @@ The rest of a queue is swept twice a second. Calls that wait for room, for a sna
 **Cost.** A call that is behind four others, and ends by a time limit of its own, can end up to 0.5 s late.
 
 **Test.** `a_log_is_repaired_under_a_crowd_of_appenders` and `a_crowd_makes_one_directory` in `crates/meta/src/volume/tests/crowds.rs`. The tests there count meta's steps for each of 300, 3,000 and 12,500 clients: 47, 46 and 46 for the repair.
-The fix has not run on separate machines. On one, with 800 Python clients, a bystander waited 1 s after the stall, against 42 to 71 s before.
+The fix has not run on separate machines. On one, with 800 Python clients, a bystander waited 1 s after the stall, against 42 to 71 s before. A later run with a release build did not show the bug either.

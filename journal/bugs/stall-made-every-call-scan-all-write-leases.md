@@ -13,3 +13,4 @@ A slow leader made every host look silent, which kept it slow.
 **Fix.** Meta keeps the set of expired sessions' shared write leases, which is nearly always empty (`meta/src/volume/forfeits.rs`). The other searches for an expired writer use it too. When a job's hosts expire together, the holders of each of their files are walked once, and not once for each host.
 
 **Test.** `calls_after_a_stall_do_not_pay_for_other_hosts_write_leases` and `all_but_one_of_a_files_writers_die_together` in `crates/meta/src/volume/tests/crowds.rs`.
+With the fix, the partition on one machine no longer shows the bug. On 91 machines with 3,000 mounts, appends waited 2.6 s for a killed leader's successor.

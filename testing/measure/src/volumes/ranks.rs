@@ -145,7 +145,6 @@ impl Rank {
 
     /// A `GETATTR`. A permission check needs no times.
     async fn getattr(&self, inode: InodeId, is_check: bool) -> Result<(), Error> {
-        let is_check = is_check && std::env::var_os("OLD_CHECKS").is_none();
         let is_known = |it: &Leases| {
             it.has_names && (is_check || it.cached_until.is_some_and(|end| Instant::now() < end))
         };
