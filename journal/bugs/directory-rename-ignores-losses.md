@@ -19,10 +19,15 @@ Stored in the log, that set made every new leader fail a rename again once the h
 
 **A dead host's stores.** A store sends no request, so these were long taken for a limit of the kernel. But Catena knows which hosts have pages of a file that they have open for writing.
 From format level 8, such a host registers with meta before its first page (`meta/src/volume/mappers.rs`). A rename or a link of the file, or of a directory above it, has each such host write its pages back, and takes the stores of one whose session has expired for dropped.
-Nothing is recorded before that call, so a host that was only cut off can return with no error. Files that programs lock in parts and use as shared memory are exempt, because their next user rebuilds them.
-That costs one commit at the first page fault and one after the last close. The rename also fails if the dead host had synced its stores, or had only loaded through a writable descriptor.
+Nothing is recorded before that call, so a host that was only cut off can return with no error. Files on which a program marks its presence with a lock, to use them as shared memory, are exempt, because their next user rebuilds them.
+That costs one commit at the first page fault and one after the last close. The rename also fails if the dead host had synced its stores, or, [once](dead-reader-of-a-writable-mapping-counts-as-a-loss.md), if it had only loaded through a writable descriptor.
 
-**Still open.** An `fsync` on another host, and a snapshot, do not ask for those registrations. A host with a cached lease syncs without asking meta, so each expiry would have to recall the file's readers, and a paused host would then cost them an error for a loss that may not happen.
+**Syncs and snapshots** at first ignored those registrations. A sync now calls the same `collect_stores`, and a snapshot lists the file as incomplete while a mapper that expected stores is silent.
+Telling a file's readers of each expiry would have cost a recall of them all. So a host with only a cached lease now asks meta at each `fsync`, which is one round trip.
+A sync makes other hosts drop the pages that they have mapped for writing, unless all concerned seem only to read. It waits until a dead mapper has expired.
+
+**Still open.** A `close` does not ask the mappers, nor does the sync of a host that is writing the file. That was built: an owner's grant said that a mapper was lost. But every overwrite beside a frozen or cut-off mapper then failed its `fsync`,
+although it might have replaced the very bytes at risk, and meta does not know which those are. It was taken out.
 
 **Test.** `test_a_directorys_rename_reports_another_hosts_dropped_stores`, `test_another_hosts_sync_or_rename_reports_dropped_stores` and `test_a_directorys_rename_fails_until_the_loss_below_it_is_cleared` in `testing/regressions/test_silent_hosts.py`.
-`testing/regressions/test_unsaved_stores.py` has those of mappings, and `test_a_sync_reports_a_dead_hosts_stores` there shows what is open.
+`testing/regressions/test_unsaved_stores.py` has those of mappings. `test_a_writers_sync_reports_a_dead_hosts_stores` there shows what is open.

@@ -425,7 +425,6 @@ def test_a_close_succeeds_once_a_lost_write_has_been_made_again(lab: Lab) -> Non
     expect((outcome := attempt(os.close, file)) is None, f"the close gives {outcome!r}")
 
 
-@known_issue("dead-reader-of-a-writable-mapping-counts-as-a-loss")
 def test_a_dead_hosts_loads_do_not_make_a_finished_file_unreadable(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("set/shard")

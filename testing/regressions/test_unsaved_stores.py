@@ -1,9 +1,14 @@
 """No file is published without the stores to its mappings."""
 
+import fcntl
 import os
+import time
+from pathlib import Path
 
 import pytest
 from harness import PAGE, Lab, Mapping, attempt, expect, known_issue, read_file, wait_until, write_file
+from test_finalising import finalise, start_unfinalised
+from test_incomplete_snapshots import omissions
 from test_lost_locks import is_eio, partition
 from test_mapped_stores import opened
 
@@ -68,11 +73,113 @@ def test_other_hosts_hear_of_stores_that_a_crash_of_the_serving_process_has_drop
     expect(found == b"stored" or is_eio(synced), f"the sync gives {synced}, and the file has {found!r}")
 
 
-@known_issue("directory-rename-ignores-losses")
+@pytest.mark.skip_silent_witnesses
+def test_a_successor_inherits_the_registration_of_its_mappings(lab: Lab) -> None:
+    lab.up()
+    mapped_shard(lab, "draft")
+    # The successor cannot save the stores.
+    lab.each("pause", *lab.servers())
+    lab.crash("mount-0")
+    os.listdir(lab.path(0))
+    lab.kill("mount-0")
+    lab.each("resume", *lab.servers())
+    moved = attempt(os.rename, lab.path(1, "draft"), final := lab.path(1, "final"))
+    is_saved = moved is None and read_file(final / "shard", 0, 6) == b"stored"
+    expect(is_eio(moved) or is_saved, f"the rename gives {moved}, and the stores are lost")
+
+
 def test_a_sync_reports_a_dead_hosts_stores(lab: Lab) -> None:
+    lab.up()
+    for name in "new", "old":
+        mapped_shard(lab, name, is_old=name == "old")
+    shards = {name: opened(lab.path(1, f"{name}/shard")) for name in ("new", "old")}
+    lab.kill("mount-0")
+    for name, shard in shards.items():
+        expect(is_eio(synced := attempt(os.fsync, shard)), f"the sync of the {name} file gives {synced}")
+        expect(attempt(os.fsync, shard) is None, f"the second sync of the {name} file fails")
+
+
+@known_issue("directory-rename-ignores-losses")
+def test_a_writers_sync_reports_a_dead_hosts_stores(lab: Lab) -> None:
     lab.up()
     mapped_shard(lab, "draft")
     lab.kill("mount-0")
-    synced = attempt(os.fsync, opened(shard := lab.path(1, "draft/shard")))
-    found = read_file(shard, 0, 6)
-    expect(found == b"stored" or is_eio(synced), f"the sync gives {synced}, and the file has {found!r}")
+    os.pwrite(shard := opened(lab.path(1, "draft/shard")), b"tail", 9)
+    expect(is_eio(synced := attempt(os.fsync, shard)), f"the sync gives {synced}")
+
+
+def test_a_sync_saves_another_hosts_stores(lab: Lab) -> None:
+    lab.up()
+    for name in "new", "old":
+        mapped_shard(lab, name, is_old=name == "old")
+        os.fsync(os.open(lab.path(1, f"{name}/shard"), os.O_RDONLY))
+    lab.kill("mount-0")
+    found = [read_file(lab.path(1, f"{name}/shard"), 0, 6) for name in ("new", "old")]
+    expect(found == [b"stored"] * 2, f"the files have {found}")
+
+
+def test_a_dead_hosts_loads_fail_one_call_and_its_stores_every_call(lab: Lab) -> None:
+    lab.up()
+    lab.path(0, "tree").mkdir()
+    loaded, stored = ["moved", "synced", "below"], ["blank", "flushed", "slice", "log"]
+    paths = {name: lab.path(1, f"tree/{name}/shard") for name in loaded + stored}
+    for name, path in paths.items():
+        path.parent.mkdir()
+        write_file(path, bytes(PAGE) if name in ("blank", "slice", "log") else b"d" * PAGE)
+    for name in paths:
+        file = os.open(lab.path(0, f"tree/{name}/shard"), os.O_RDWR | os.O_APPEND * (name == "log"))
+        if name == "slice":
+            fcntl.lockf(file, fcntl.LOCK_EX, PAGE)
+        elif name == "log":
+            os.write(file, bytes(9))
+        (mapping := Mapping(file, PAGE)).load(0, 1)
+        if name == "flushed":
+            mapping.store(0, b"first")
+            mapping.sync()
+            # A page read waits until meta has heard of that.
+            os.pwrite(file, b"d", PAGE)
+            Mapping(file, PAGE, PAGE).load(0, 1)
+        if name in stored:
+            mapping.store(0, b"stored")
+    lab.kill("mount-0")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+
+    def move(path: Path) -> list[bool]:
+        return [is_eio(attempt(os.rename, path, path.with_suffix(".final"))) for _ in range(2)]
+
+    lab.catena("snapshot", "create", lab.path(1, "tree"), "taken", check=False)
+    lacking = set(omissions(lab, lab.path(1, "tree"))["taken"])
+    expect(lacking == {f"{name}/shard" for name in stored}, f"the snapshot lacks {lacking}")
+    for name in stored:
+        expect(move(paths[name].parent) == [True, True], f"the {name} file is published")
+    expect(move(paths["moved"]) == move(paths["below"].parent) == [True, False], "not one rename fails")
+    synced = [is_eio(attempt(os.fsync, opened(paths["synced"]))) for _ in range(2)]
+    expect(synced + move(paths["synced"])[:1] == [True, False, False], "not one sync fails")
+
+
+@pytest.mark.parametrize("is_written_back", [False, True])
+def test_other_hosts_hear_of_the_stores_that_a_returning_host_drops(lab: Lab, is_written_back: bool) -> None:
+    lab.up()
+    mapping = mapped_shard(lab, "draft")
+    if is_written_back:
+        mapping.unmap()
+    shard = lab.path(1, "draft/shard")
+    with partition(lab):
+        # This takes the host's lease.
+        os.pwrite(opened(shard), b"tail", 9)
+    moved = attempt(os.rename, shard, final := lab.path(1, "final"))
+    expect(is_eio(moved) or read_file(final, 0, 6) == b"stored", "the file is published without the stores")
+
+
+def test_a_mapping_from_before_finalising_is_saved_by_a_rename(lab: Lab) -> None:
+    start_unfinalised(lab)
+    mapping = mapped_shard(lab, "draft")
+    mapping.sync()
+    finalise(lab)
+
+    # Its host hears of the level within a second, and registers with no page read.
+    time.sleep(5)
+    mapping.store(0, b"second")
+    os.rename(lab.path(1, "draft"), lab.path(1, "final"))
+    lab.kill("mount-0")
+    expect(read_file(lab.path(1, "final/shard"), 0, 6) == b"second", "the stores are lost")

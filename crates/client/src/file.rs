@@ -268,7 +268,10 @@ fn sync_at_meta(file: &OpenFile, state: &mut Guard<'_>, is_for_close: bool) -> R
     let (inode, known_loss) = (&file.inode, *file.known_loss.lock());
     // Meta learns of this client's own loss when the mode has been given up.
     inode.wait_while(state, State::is_mode_ending)?;
-    if needs_no_sync_at_meta(file, state) {
+    // Other hosts may have stores beside a cached lease.
+    let may_miss_stores =
+        !is_for_close && state.owner.is_none() && !state.is_immutable && !state.is_directory();
+    if needs_no_sync_at_meta(file, state) && !may_miss_stores {
         return Ok(None);
     }
     let lease_generation = state.lease_generation;
@@ -303,6 +306,7 @@ impl State {
         if self.writable_opens == 0 {
             self.streams = Default::default();
             self.stores.is_mapped = false;
+            self.stores.mapper.record_last_close();
         }
     }
 }

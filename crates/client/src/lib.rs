@@ -45,6 +45,7 @@ mod lease;
 mod locks;
 mod lost_locks;
 mod maintenance;
+mod mappers;
 mod merges;
 mod names;
 mod piece;

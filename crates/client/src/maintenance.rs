@@ -41,7 +41,9 @@ impl Core {
             self.drop_outdated_caches();
             self.inodes.watched().into_iter().for_each(|inode| self.maintain_inode(inode, now));
             for file in self.handles.all() {
-                self.data.record_finished_runs(&mut file.inode.state.lock().data, None, now);
+                let state = &mut file.inode.state.lock();
+                self.data.record_finished_runs(&mut state.data, None, now);
+                self.update_mapper_soon(&file.inode, state);
             }
             self.data.expire_unread(now);
             self.give_back(self.inodes.evict());

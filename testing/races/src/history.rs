@@ -97,7 +97,7 @@ pub enum Request {
         asks_where: bool,
     },
     Read(Range<usize>),
-    /// Reads the start of a cell through a mapping that the thread keeps.
+    /// Reads the start of a cell through a mapping that the thread keeps. A page that fails gives no cell.
     Peek(usize),
     Stat,
     Truncate(usize),

@@ -223,10 +223,7 @@ impl<'a> Racer<'a> {
                 return Ok(Answer::Cells(geometry.decode(&bytes[..length])));
             }
             Request::Peek(at) => {
-                // On a frail host a page can also fail for the loss of the file, which says nothing about its
-                // bytes.
-                let cell = file()?.peek(geometry.offset(at))?.or((!self.host.is_frail).then_some(0));
-                return Ok(Answer::Cells(Vec::from_iter(cell)));
+                return Ok(Answer::Cells(Vec::from_iter(file()?.peek(geometry.offset(at))?)));
             }
             Request::Stat => return Ok(described(&file()?.stat()?, *geometry)),
             Request::Truncate(size) => file()?.truncate(geometry.offset(size))?,

@@ -98,6 +98,10 @@ impl Pages {
         self.may_exist || self.drops > 0
     }
 
+    pub fn are_given(&self) -> bool {
+        self.may_exist && !self.are_all_pending
+    }
+
     /// Whether the lease mode is about to be given up.
     pub fn are_leaving(&self) -> bool {
         self.leavers > 0
@@ -227,7 +231,6 @@ impl PageLease {
             self.max_awaited = self.max_awaited.saturating_mul(2);
         }
         self.file.check_reads(state)?;
-        core.register_mapper(inode, state).map_err(Error::for_open_file)?;
         core.lease_for_pages(inode, state).map_err(Error::for_open_file)?;
         while state.has_outdated_program() {
             core.await_outdated_programs(state)?;
@@ -245,6 +248,11 @@ impl PageLease {
         pages.readers_awaited_until = pages.readers_awaited_until.max(now + awaited);
         self.held = Some((pages.drops, now));
         Ok(state.attributes.size)
+    }
+
+    /// Call with the bytes that were read, before they become pages that a program may store to.
+    pub fn register_mapper(&self, bytes: &[u8]) -> Result<()> {
+        self.core.register_mapper(&self.file.inode, bytes).map_err(Error::for_open_file)
     }
 
     /// Whether the bytes that were read since [`Self::acquire`] may become pages. If so, every drop that is needed for

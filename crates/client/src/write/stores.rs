@@ -46,7 +46,7 @@ pub(crate) struct Stores {
     pub has_lost_predecessors_writes: bool,
     /// They may include stores, and meta has yet to be told. An owner does not announce the stores that it buffers.
     pub were_dropped_by_crash: bool,
-    pub mapper: crate::flaws::Mapper,
+    pub mapper: crate::mappers::Mapper,
     /// Some of the dropped stores found no room, so the file is [unreadable](crate::flaws).
     are_refused: bool,
     /// The latest threads to open the file for writing or to read its pages. They may have unmapped it by the time that they unlock.
@@ -203,6 +203,7 @@ impl Core {
 
     pub fn record_write_back(&self, inode: &Arc<Inode>, state: &mut State) {
         state.stores.written_back_at = Moment::now();
+        state.stores.mapper.record_write_back();
         if self.has_used_locks.load(SeqCst) {
             self.written_back.lock().insert(inode.id, Arc::downgrade(inode));
         }
@@ -224,6 +225,9 @@ impl Core {
         let state = &mut *inode.state.lock();
         state.stores.users.clone_from(&saved.users);
         state.records.mapping = Some(Box::new(saved));
+        if state.writable_opens > 0 {
+            state.stores.mapper.record_inherited();
+        }
         if state.errors.has_unreported() {
             self.record_write_back(&inode, state);
             // If the predecessor has told meta of the loss, meta must hear of the sync that reports it.

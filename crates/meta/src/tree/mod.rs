@@ -90,7 +90,7 @@ pub struct Tree {
     pub gap_ends: GapEnds,
     pub sync_states: SyncStates,
     pub flaws: BTreeMap<InodeId, Flaw>,
-    pub mappers: BTreeSet<(InodeId, ClientId)>,
+    pub mappers: BTreeMap<(InodeId, ClientId), Mapper>,
     pub preallocations: BTreeMap<InodeId, Preallocation>,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
     pub locked_mappings: BTreeMap<InodeId, MappingState>,
@@ -178,8 +178,10 @@ impl Tree {
                 replace_locks_of(client, locks, &mut all);
                 set(&mut self.locks, inode, (!all.is_empty()).then_some(all))
             }
-            Change::Mapper { inode, client, present: true } => _ = self.mappers.insert((inode, client)),
-            Change::Mapper { inode, client, present: false } => _ = self.mappers.remove(&(inode, client)),
+            Change::Mapper { inode, client, mapper: Some(it) } => {
+                _ = self.mappers.insert((inode, client), it)
+            }
+            Change::Mapper { inode, client, mapper: None } => _ = self.mappers.remove(&(inode, client)),
             Change::Flaw { inode, flaw } => set(&mut self.flaws, inode, flaw),
             Change::LockedMapping { inode, state } => set(&mut self.locked_mappings, inode, state),
             Change::Session { client, state } => {

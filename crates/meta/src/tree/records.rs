@@ -416,10 +416,19 @@ pub enum Change {
     Omissions { id: u64, omissions: Option<Omissions> },
     /// Needs `Feature::StoredFlaws`.
     Flaw { inode: InodeId, flaw: Option<Flaw> },
-    /// The client may have the file mapped for writing. This can outlive its session. Needs `Feature::StoredFlaws`.
-    Mapper { inode: InodeId, client: ClientId, present: bool },
+    /// This can outlive the client's session. Needs `Feature::StoredFlaws`.
+    Mapper { inode: InodeId, client: ClientId, mapper: Option<Mapper> },
     /// All of one client's advisory locks on an inode. Needs `Feature::LocksOfOneClient`.
     LocksOfClient { inode: InodeId, client: ClientId, locks: Vec<Lock> },
+}
+
+/// A client that may have a file mapped for writing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mapper {
+    /// It has stored to the file, or has mapped a blank part. Otherwise it probably only loads.
+    pub expects_stores: bool,
+    /// It has returned from an expiry, and has yet to say whether that has cost it stores.
+    pub is_unsettled: bool,
 }
 
 /// The space that `fallocate` has set aside for a file.

@@ -202,10 +202,10 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&(directory, interval_seconds), &schedule) in &tree.snapshots.schedules {
         changes.push(Change::Schedule { directory, interval_seconds, schedule: Some(schedule) });
     }
-    changes.extend(tree.mappers.iter().map(|&(inode, client)| Change::Mapper {
+    changes.extend(tree.mappers.iter().map(|(&(inode, client), &mapper)| Change::Mapper {
         inode,
         client,
-        present: true,
+        mapper: Some(mapper),
     }));
     for (&inode, flaw) in &tree.flaws {
         changes.push(Change::Flaw { inode, flaw: Some(flaw.clone()) });

@@ -69,7 +69,7 @@ impl Volume {
                 self.reply(ticket, Ok(Reply::Done));
             }
             Operation::Leave => {
-                self.forget_mappings_of(client);
+                self.pass_on_mappings(client, None);
                 self.end_session(client);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }

@@ -13,14 +13,10 @@
 use std::collections::BTreeSet;
 
 use catena_types::{ClientId, Feature, InodeId};
-use catena_wire::meta::{Error, LockKind, MappingReport};
+use catena_wire::meta::{Error, LockKind, MAX_MARK_BYTES, MappingReport};
 
 use super::Volume;
 use crate::tree::{Change, HeldLock, MappingState};
-
-/// Users mark their presence on one byte, to which a neighbouring lock may be joined. A longer shared lock is a reader's, as on an SQLite
-/// database that is mapped only to be read.
-const MAX_MARK_BYTES: u64 = 16;
 
 impl HeldLock {
     fn is_mark(&self) -> bool {
@@ -36,8 +32,10 @@ impl Volume {
             MappingReport::PlainUser => return self.unspoil_if_unused(inode),
             MappingReport::UnreportedLoss => return self.record_dropped_stores(inode),
             MappingReport::RefusedStores => return self.record_refused_stores(inode),
-            MappingReport::Writable => return self.set_mapper(inode, client, true),
-            MappingReport::Closed => return self.set_mapper(inode, client, false),
+            MappingReport::Writable => return self.add_mapper(inode, client, false),
+            MappingReport::ExpectsStores => return self.add_mapper(inode, client, true),
+            MappingReport::Settled => return self.set_mapper_unsettled(inode, client, false),
+            MappingReport::Closed => return self.set_mapper(inode, client, None),
             // The sync that reports the loss clears it, as for any dropped write.
             MappingReport::ReportedLoss => return,
             MappingReport::Mapped | MappingReport::LostStores => {}

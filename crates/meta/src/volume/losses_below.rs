@@ -100,18 +100,23 @@ impl Volume {
     fn files_at_risk(&self) -> BTreeSet<InodeId> {
         let is_at_risk =
             |&&(file, writer): &&(InodeId, ClientId)| self.may_have_unsynced_writes(file, writer);
-        let written =
-            self.tree.writers.iter().filter(is_at_risk).chain(&self.tree.mappers).map(|&(file, _)| file);
+        let written = self
+            .tree
+            .writers
+            .iter()
+            .filter(is_at_risk)
+            .chain(self.tree.mappers.keys())
+            .map(|&(file, _)| file);
         let appended = self.tree.appending.keys().copied().filter(|&file| self.backlogs.is_pending(file));
         // A proposal takes over its writer's unsynced writes before their chunk has landed.
         written.chain(appended).chain(self.tree.proposals.keys().copied()).collect()
     }
 
     fn sync_member(&mut self, waiter: &Waiter, file: InodeId) -> Attempt {
-        if self.is_log_of_silent_writer(file) {
+        if self.is_log_of_silent_writer(file) && !self.has_mappers(file) {
             return Ok(());
         }
-        self.collect_stores(file)?;
+        self.collect_stores(file, None)?;
         // A client does not know which of its files are below the directory, so the leader syncs as a client that has no writes.
         let leader = Waiter { client: ClientId(0), operation: Operation::Release, ..*waiter };
         self.sync(&leader, file).map(drop)
@@ -132,6 +137,7 @@ impl Volume {
         let logs =
             self.tree.writers.iter().map(|&(file, _)| file).filter(|&it| self.is_log_of_silent_writer(it));
         let lost = self.files_with_dropped_writes().chain(self.files_that_end_short());
+        let lost = lost.chain(self.files_with_lost_mappers());
         let wanted = BTreeSet::from_iter(lost.chain(logs).chain(damaged.iter().chain(failed).copied()));
         let (sought, mut found) = self.search_below(waiter, moved, |_| wanted.clone())?;
         if !wanted.is_subset(&sought) {
@@ -146,6 +152,10 @@ impl Volume {
             is_refused |= damaged.contains(&file) || !self.reported_losses.contains_key(key);
         }
         outcome?;
+        for &(file, _) in found.keys() {
+            is_refused |= self.has_lost_loader(file);
+            self.forget_lost_loaders(file);
+        }
         if !is_refused {
             return Ok(());
         } else if self.reported_losses.len() > MAX_REPORTS {

@@ -1,71 +1,157 @@
-//! Keeps a file from being published without the stores to its mappings.
+//! Keeps a call from vouching for a file without the stores to its mappings.
 //!
-//! A store sends no request, so a host registers as a *mapper* before a file that it has open for writing gets its first page. A rename or
-//! a link has each mapper write its pages back. If a mapper's session has expired or ended, its stores may be lost, and the call takes
-//! them for dropped writes. Until such a call, a host that was only cut off can return, and nobody gets an error.
+//! A store sends no request, so a host registers as a *mapper* before a file that it has open for writing gets its first page. A sync, a
+//! rename or a link has each mapper write its pages back. If a mapper's session has expired or ended, its stores may be *lost*. Until
+//! such a call, a host that was only cut off can return, and nobody gets an error. The call then waits until that host has *settled*.
+//!
+//! Programs also map files for writing that they only read. So what a lost mapper counts as depends on whether it expected stores:
+//!
+//! | Expected stores | A sync, a rename or a link | A snapshot |
+//! |---|---|---|
+//! | Yes | Dropped writes | The file is incomplete |
+//! | No | One of them fails once, and the file stays readable | Nothing |
+//!
+//! A close does not ask the mappers, nor does the sync of a host that is writing the file. That host may be saving it anew.
 
 use catena_types::{ClientId, Feature, InodeId};
+use catena_wire::meta::{Claim, Serial};
 
 use super::leases::Right;
 use super::{Attempt, AttemptError, Volume};
-use crate::tree::Change;
+use crate::tree::{Change, Mapper, SessionState};
 
 impl Volume {
-    pub(super) fn set_mapper(&mut self, inode: InodeId, client: ClientId, present: bool) {
-        let is_possible =
-            self.tree.file(inode).is_ok() && self.tree.format_level.allows(Feature::StoredFlaws);
-        if self.tree.mappers.contains(&(inode, client)) != present && (is_possible || !present) {
-            self.change(Change::Mapper { inode, client, present });
+    pub(super) fn add_mapper(&mut self, inode: InodeId, client: ClientId, expects_stores: bool) {
+        if self.tree.file(inode).is_ok() && self.tree.format_level.allows(Feature::StoredFlaws) {
+            let mut mapper = self.tree.mappers.get(&(inode, client)).copied().unwrap_or_default();
+            mapper.expects_stores |= expects_stores;
+            self.set_mapper(inode, client, Some(mapper));
         }
     }
 
-    /// For a call that publishes the file. Succeeds once every store so far is durable, or on record as dropped.
-    pub(super) fn collect_stores(&mut self, inode: InodeId) -> Attempt {
-        if self.mappers_of(inode).is_empty() {
+    pub(super) fn set_mapper(&mut self, inode: InodeId, client: ClientId, mapper: Option<Mapper>) {
+        if self.tree.mappers.get(&(inode, client)) != mapper.as_ref() {
+            self.change(Change::Mapper { inode, client, mapper });
+        }
+    }
+
+    pub(super) fn set_mapper_unsettled(&mut self, inode: InodeId, client: ClientId, is_unsettled: bool) {
+        let mapper = self.tree.mappers.get(&(inode, client)).map(|&it| Mapper { is_unsettled, ..it });
+        self.set_mapper(inode, client, mapper);
+    }
+
+    /// Call for each claim. Other hosts may have taken a returning mapper's lease, and it finds out only later what that has dropped.
+    pub(super) fn reclaim_mapper(&mut self, client: ClientId, claim: Claim) {
+        let inode = claim.inode;
+        // A successor has found the file closed.
+        if claim.serial == Serial::default() && !claim.may_have_stores {
+            self.set_mapper(inode, client, None);
+        } else if self.tree.sessions.get(&client) == Some(&SessionState::Returning) {
+            self.set_mapper_unsettled(inode, client, true);
+        }
+    }
+
+    /// Succeeds once every store so far is durable or on record as dropped, but for those of [lost loaders](Self::has_lost_loader).
+    /// `syncer` has written its own back.
+    pub(super) fn collect_stores(&mut self, inode: InodeId, syncer: Option<ClientId>) -> Attempt {
+        if !self.has_mappers(inode) {
             return Ok(());
         }
-        if self.forget_lost_mappers(inode) {
+        if self.lost_mappers(inode).any(|(_, it)| it.expects_stores) {
+            self.forget_lost_mappers(inode);
             self.record_dropped_stores(inode);
         }
-        let mappers = self.mappers_of(inode);
-        if mappers.iter().any(|&mapper| self.tree.is_expired(mapper)) {
+        // Each of a data set's many readers may flush its own mapping.
+        let own = syncer.and_then(|syncer| self.tree.mappers.get(&(inode, syncer)));
+        let is_loader = own.is_some_and(|it| !it.expects_stores);
+        let is_asked = |&(client, mapper): &(ClientId, Mapper)| {
+            Some(client) != syncer && !self.is_lost(client) && (mapper.expects_stores || !is_loader)
+        };
+        let asked = Vec::from_iter(self.mappers_of(inode).filter(is_asked));
+        if asked.is_empty() {
+            return Ok(());
+        } else if asked.iter().any(|&(client, mapper)| mapper.is_unsettled || self.tree.is_expired(client)) {
             return Err(self.wait_for_time());
         }
-        self.recall_unless(inode, &[Right::Cached, Right::Owned], |_, holder| !mappers.contains(&holder))?;
+        let may_keep = |_, holder| asked.binary_search_by_key(&holder, |&(client, _)| client).is_err();
+        self.recall_unless(inode, &[Right::Cached, Right::Owned], may_keep)?;
         // A mapper that had only a cached lease has given it up with a request to write its stores back.
         if self.waiters.with_stores(inode).is_empty() { Ok(()) } else { Err(AttemptError::Wait(inode)) }
     }
 
-    /// Returns whether there were any. Also for a file that is being emptied, or accepted as it is.
+    /// Call after [`Self::collect_stores`]. Whether a mapper that expected no stores is lost.
+    pub(super) fn has_lost_loader(&self, inode: InodeId) -> bool {
+        self.lost_mappers(inode).next().is_some()
+    }
+
+    /// The files whose stores may be lost, without giving any up. For a snapshot, which must not cost a silent host anything.
+    pub(super) fn files_with_stores_in_doubt(&self) -> impl Iterator<Item = InodeId> {
+        let mappers = self.tree.mappers.iter().filter(|(_, mapper)| mapper.expects_stores);
+        mappers.filter(|&(&(_, client), it)| it.is_unsettled || self.is_absent(client)).map(|(key, _)| key.0)
+    }
+
+    pub(super) fn files_with_lost_mappers(&self) -> impl Iterator<Item = InodeId> {
+        self.tree.mappers.keys().filter(|&&(_, client)| self.is_lost(client)).map(|&(inode, _)| inode)
+    }
+
+    /// Returns whether there were any. For a call that reports them, or a file that is being emptied.
     pub(super) fn forget_lost_mappers(&mut self, inode: InodeId) -> bool {
-        let mut lost = self.mappers_of(inode);
-        lost.retain(|&mapper| self.sessions.get(&mapper).is_none() || self.has_forfeited(mapper));
-        lost.iter().for_each(|&mapper| self.set_mapper(inode, mapper, false));
+        let lost = Vec::from_iter(self.lost_mappers(inode));
+        lost.iter().for_each(|&(client, _)| self.set_mapper(inode, client, None));
         !lost.is_empty()
+    }
+
+    /// For a sync that has reported them. A mapper that expected stores has been lost since that sync.
+    pub(super) fn forget_lost_loaders(&mut self, inode: InodeId) {
+        for (client, _) in Vec::from_iter(self.lost_mappers(inode).filter(|(_, it)| !it.expects_stores)) {
+            self.set_mapper(inode, client, None);
+        }
     }
 
     /// For a session that is expiring with no lease under which it could have pages, unless it had asked to write them back.
     pub(super) fn forget_mapper_without_pages(&mut self, inode: InodeId, client: ClientId) {
-        if self.tree.mappers.contains(&(inode, client)) && !self.waiters.with_stores(inode).contains(&client)
+        if self.tree.mappers.get(&(inode, client)).is_some_and(|it| !it.is_unsettled)
+            && !self.waiters.with_stores(inode).contains(&client)
         {
-            self.set_mapper(inode, client, false);
+            self.set_mapper(inode, client, None);
         }
     }
 
     /// For a file that is being removed.
     pub(super) fn forget_mappers(&mut self, inode: InodeId) {
-        self.mappers_of(inode).into_iter().for_each(|mapper| self.set_mapper(inode, mapper, false));
-    }
-
-    /// For a client that leaves, or whose successor will report what it has lost.
-    pub(super) fn forget_mappings_of(&mut self, client: ClientId) {
-        for (inode, _) in Vec::from_iter(self.tree.mappers.iter().copied().filter(|it| it.1 == client)) {
-            self.set_mapper(inode, client, false);
+        for (client, _) in Vec::from_iter(self.mappers_of(inode)) {
+            self.set_mapper(inode, client, None);
         }
     }
 
-    fn mappers_of(&self, inode: InodeId) -> Vec<ClientId> {
+    /// For a client that leaves. A successor has the same kernel, and so the same stores.
+    pub(super) fn pass_on_mappings(&mut self, client: ClientId, successor: Option<ClientId>) {
+        let own = self.tree.mappers.iter().filter(|(key, _)| key.1 == client);
+        for (inode, mapper) in Vec::from_iter(own.map(|(key, &mapper)| (key.0, mapper))) {
+            self.set_mapper(inode, client, None);
+            successor.inspect(|&successor| self.set_mapper(inode, successor, Some(mapper)));
+        }
+    }
+
+    pub(super) fn has_mappers(&self, inode: InodeId) -> bool {
+        self.mappers_of(inode).next().is_some()
+    }
+
+    fn is_absent(&self, client: ClientId) -> bool {
+        self.sessions.get(&client).is_none() || self.tree.is_expired(client)
+    }
+
+    fn is_lost(&self, client: ClientId) -> bool {
+        self.sessions.get(&client).is_none() || self.has_forfeited(client)
+    }
+
+    fn lost_mappers(&self, inode: InodeId) -> impl Iterator<Item = (ClientId, Mapper)> {
+        self.mappers_of(inode).filter(|&(client, _)| self.is_lost(client))
+    }
+
+    /// In the order of their IDs.
+    fn mappers_of(&self, inode: InodeId) -> impl Iterator<Item = (ClientId, Mapper)> {
         let mappers = self.tree.mappers.range((inode, ClientId(0))..=(inode, ClientId(u64::MAX)));
-        mappers.map(|&(_, client)| client).collect()
+        mappers.map(|(&(_, client), &mapper)| (client, mapper))
     }
 }

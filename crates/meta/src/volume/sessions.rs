@@ -612,6 +612,7 @@ impl Volume {
         });
         self.reclaim_descriptors(client, claim);
         self.reclaim_stores(client, claim, kept, has_read_leases);
+        self.reclaim_mapper(client, claim);
         self.reclaim_execution(client, claim, has_read_leases);
         if self
             .leases
@@ -633,6 +634,7 @@ impl Volume {
     fn drop_unclaimed(&mut self, client: ClientId, claimed: &BTreeSet<InodeId>) {
         let unclaimed: Vec<_> = self.session(client).held.difference(claimed).copied().collect();
         for inode in unclaimed {
+            self.set_mapper(inode, client, None);
             if self.tree.writers.contains(&(inode, client)) {
                 self.suspect_writer(inode, client);
             } else {

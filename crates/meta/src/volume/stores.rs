@@ -66,7 +66,7 @@ impl Volume {
         let with_stores = held.filter(|&inode| self.may_have_stores(inode, predecessor));
         let holds =
             Vec::from_iter(with_stores.map(|inode| (inode, self.hold_or_default(inode, predecessor))));
-        self.forget_mappings_of(predecessor);
+        self.pass_on_mappings(predecessor, Some(successor));
         self.end_session(predecessor);
         for (inode, old) in holds {
             let was_owner = old.mode.epoch().is_some();

@@ -58,17 +58,26 @@ impl Volume {
         known_loss: Serial,
         is_for_close: bool,
     ) -> Attempt<Option<Serial>> {
+        let asks_mappers = !is_for_close && !self.tree.writers.contains(&(inode, waiter.client));
+        if asks_mappers {
+            self.collect_stores(inode, Some(waiter.client))?;
+        }
         let mut state = self.sync(waiter, inode)?;
         state.dropped.take_if(|_| is_for_close && self.unreported_loss(inode) == Unsynced::Appends);
+        if state.dropped.is_none() && asks_mappers && self.has_lost_loader(inode) {
+            return Ok(Some(self.next_serial()));
+        }
         Ok(state.loss_to_report(known_loss))
     }
 
     /// For a rename or a link, by which programs publish a finished file. Call it after the call's other recalls, whose
     /// leases are then withheld for as long as this waits.
     pub(super) fn sync_to_publish(&mut self, waiter: &Waiter, inode: InodeId) -> Attempt {
-        self.collect_stores(inode)?;
+        self.collect_stores(inode, None)?;
         if self.sync(waiter, inode)?.dropped.is_some() || self.ends_short(inode) {
             self.make_unreadable(inode)?;
+            return Err(Error::DroppedWrites.into());
+        } else if self.forget_lost_mappers(inode) {
             return Err(Error::DroppedWrites.into());
         }
         self.check_intact(waiter, inode)
@@ -262,6 +271,7 @@ impl Volume {
 
     /// For a sync that is about to report the writes that had been dropped by `serial`.
     pub(super) fn record_loss_reported(&mut self, inode: InodeId, serial: Serial) -> Attempt {
+        self.forget_lost_loaders(inode);
         let Some(dropped) = self.sync_state(inode).dropped.filter(|&dropped| dropped <= serial) else {
             return Ok(());
         };
@@ -269,7 +279,6 @@ impl Volume {
         self.recall(inode, &[Right::Names], None)?;
         self.edit_sync_state(inode, |state| (state.dropped, state.reported) = (None, dropped));
         self.set_flaw(inode, None);
-        self.forget_lost_mappers(inode);
         self.forget_reports_if_intact(inode);
         Ok(())
     }

@@ -64,6 +64,9 @@ impl Adapter {
                 }
                 self.note_mapped(node);
                 let filled = read(ReadKind::PageCache)?;
+                if self.client.is_open_for_writing(inode) {
+                    lease.register_mapper(&filled.joined()).errno()?;
+                }
                 Ok(fit.end(&filled, || self.pause_senders(inode, header))?.then_some(filled))
             })?;
             // Drops no longer go around this read, so one that begins after this check drops these pages too.

@@ -311,6 +311,10 @@ pub struct Listing {
     pub newest_cookie: u64,
 }
 
+/// The users of shared memory mark their presence with a lock on one byte, to which a neighbouring lock may be joined. A longer shared lock
+/// is a reader's, as on an SQLite database that is mapped only to be read.
+pub const MAX_MARK_BYTES: u64 = 16;
+
 /// What a client has seen of a file that programs lock and map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MappingReport {
@@ -326,10 +330,14 @@ pub enum MappingReport {
     ReportedLoss,
     /// As `UnreportedLoss`, for stores that found no room. Reads of the file then fail. Needs `Feature::StoredFlaws`.
     RefusedStores,
-    /// The client is about to read pages of a file that it has open for writing. Needs `Feature::StoredFlaws`.
+    /// The client is about to have pages of a file that it has open for writing. Needs `Feature::StoredFlaws`.
     Writable,
     /// It no longer has the file open for writing, and its stores are durable or reported. Needs `Feature::StoredFlaws`.
     Closed,
+    /// As `Writable`, if the pages are blank, or some have been written back. Needs `Feature::StoredFlaws`.
+    ExpectsStores,
+    /// The pages from before its session expired are gone, and any loss of their stores is reported. Needs `Feature::StoredFlaws`.
+    Settled,
 }
 
 /// What a [`Lock`] asks for.

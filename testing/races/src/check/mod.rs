@@ -5,7 +5,7 @@
 //! itself.
 //!
 //! Only a *frail* host, which faults may silence for longer than its lease, may get errors, except that any host's sync,
-//! rename, link or writer's close may report that a frail host has lost writes, and reads may fail after such a rename or link. Its writes since the file's last sync are *optional*.
+//! rename, link or writer's close may report that a frail host has lost writes, or had the file mapped, and reads may fail after such a rename or link. Its writes since the file's last sync are *optional*.
 //! They must still take effect during their calls, so one
 //! that lands late, over another host's write, is caught.
 //!
@@ -112,18 +112,27 @@ fn refusals<'a>(call: &'a Call, calls: &'a [Call]) -> impl Iterator<Item = &'a C
     calls.iter().filter(may_concern).filter(has_failed).filter(|it| it.time.start <= call.time.end)
 }
 
-/// Whether a rename or a link may have found the file mapped by a host that had it open for writing, and had expired.
+/// Whether the call may have found the file mapped by a host that had expired, and had it open for writing at a load.
 fn may_report_a_mapping(call: &Call, calls: &[Call]) -> bool {
     let is_about = |it: &Call| it.inode == call.inode || matches!(call.request, Request::Rename(..));
+    // A thread keeps its mapping until it closes the file, and the mount hears of that only afterwards.
     let was_open_for_writing = |peek: &Call| {
         let mut own = calls.iter().filter(|it| (&it.host, it.inode) == (&peek.host, peek.inode));
-        own.any(|it| matches!(it.request, Request::Open(_, opening) if !opening.read_only))
+        own.any(|it| {
+            matches!(it.request, Request::Open(_, opening) if !opening.read_only)
+                && it.time.start <= call.time.end
+        })
     };
     let peeks =
         calls.iter().filter(|it| matches!(it.request, Request::Peek(_)) && it.may_expire() && is_about(it));
-    peeks
-        .filter(|it| was_open_for_writing(it))
-        .any(|peek| refusals(call, calls).any(|it| peek.time.start <= it.time.end))
+    peeks.filter(|it| it.time.start <= call.time.end).any(was_open_for_writing)
+}
+
+/// Whether a load may fail inside the file. A crash alone is no reason for that.
+fn may_page_fail(peek: &Call, calls: &[Call]) -> bool {
+    peek.may_expire()
+        || peek.is_frail && follows_unsynced_write(peek, calls)
+        || may_be_unreadable(peek, calls)
 }
 
 /// Whether the call reads a file whose rename or link has been refused for a loss that may still be unreported.
@@ -131,7 +140,8 @@ fn may_be_unreadable(call: &Call, calls: &[Call]) -> bool {
     let is_lost = |it: &Call| may_be_first_report(it, calls) || may_report_a_mapping(it, calls);
     match call.request {
         Request::Open(_, opening) => opening.read_only && refusals(call, calls).any(is_lost),
-        Request::Read(_) | Request::Peek(_) => refusals(call, calls).next().is_some() && is_lost(call),
+        Request::Read(_) | Request::Peek(_) => refusals(call, calls)
+            .any(|it| may_be_first_report(call, calls) || may_report_a_mapping(it, calls) && is_lost(call)),
         _ => false,
     }
 }
@@ -341,16 +351,8 @@ fn events_of_contents(geometry: Geometry, calls: &[Call], inode: u64) -> Vec<Eve
     };
     let steps = |call: &Call| match (&call.request, &call.answer) {
         _ if call.inode != Some(inode) || call.errno() == Some(libc::EINTR) => Vec::new(),
-        // A page that fails counts as zeros, or as nothing.
-        (Request::Peek(_), Answer::Cells(cells))
-            if cells.iter().all(|&cell| cell == 0) && may_be_unreadable(call, calls) =>
-        {
-            Vec::new()
-        }
-        // A crash alone is no reason for a page to fail, so this one must lie past the end of the file.
-        (&Request::Peek(at), Answer::Cells(cells))
-            if cells.is_empty() && call.only_crashes() && !follows_unsynced_write(call, calls) =>
-        {
+        // A page that fails for no other reason must lie past the end of the file.
+        (&Request::Peek(at), Answer::Cells(cells)) if cells.is_empty() && !may_page_fail(call, calls) => {
             vec![contents::Step::Peek(at, 0)]
         }
         _ => contents::steps(call, geometry, doubt(call, &on_file).is_some()),

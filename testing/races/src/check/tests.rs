@@ -199,6 +199,33 @@ fn no_loss_is_reported_of_a_write_beside_a_descriptor_for_writing() {
 }
 
 #[test]
+fn a_mapping_is_reported_only_after_a_frail_hosts_load_beside_a_descriptor_for_writing() {
+    let may_report = |is_frail, read_only, loaded_at: u64| {
+        let open =
+            call(0, 0..1, Request::Open('a', Opening { read_only, ..Opening::default() }), Answer::Done);
+        let peek = call(0, loaded_at..loaded_at + 1, Request::Peek(0), Answer::Cells(vec![0]));
+        let sync = call(1, 4..5, Request::Sync, Answer::Failed(libc::EIO));
+        is_possible(&sync, &[Call { is_frail, ..open }, Call { is_frail, ..peek }])
+    };
+    assert!(may_report(true, false, 2));
+    assert!(!may_report(false, false, 2) && !may_report(true, true, 2) && !may_report(true, false, 6));
+}
+
+#[test]
+fn a_load_from_an_unreadable_file_may_fail_but_gives_no_zeros() {
+    let history = |seen| {
+        [
+            write(1, 0..1, 0, 1..2),
+            Call { is_frail: true, ..write(0, 2..3, 1, 2..3) },
+            call(1, 4..5, Request::Link('b'), Answer::Failed(libc::EIO)),
+            call(2, 6..7, Request::Peek(0), Answer::Cells(seen)),
+        ]
+    };
+    assert!(is_explained(SMALL, &history(vec![])) && is_explained(SMALL, &history(vec![1])));
+    assert!(!is_explained(SMALL, &history(vec![0])));
+}
+
+#[test]
 fn a_descriptor_that_was_open_repeats_a_report_once() {
     let opening = Opening { create: true, read_only: true, ..Opening::default() };
     let open = call(1, 0..1, Request::Open('a', opening), Answer::Done);

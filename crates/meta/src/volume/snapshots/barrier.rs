@@ -247,7 +247,8 @@ impl Volume {
         });
         let left_out = &BTreeSet::from_iter(unreadable.chain(left_out.iter().copied()));
         left_out.iter().for_each(|&file| members.remove(file));
-        let damaged = damaged.into_iter().chain(self.files_that_end_short());
+        let damaged =
+            damaged.into_iter().chain(self.files_that_end_short()).chain(self.files_with_stores_in_doubt());
         let flawed =
             self.files_with_dropped_writes().chain(damaged).filter(|&it| members.contains(it)).collect();
         (members, self.describe_omissions(root, (left_out, flawed), paths))

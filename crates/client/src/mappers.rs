@@ -1,0 +1,159 @@
+//! Tells meta which files this host may have stores to, so that other hosts' syncs and renames save or report them.
+//!
+//! A store sends no request. So before a file that is open for reading and writing gets its first page, its host registers as a *mapper*.
+//! `numpy.memmap` maps that way to read, too. So the host also says whether it *expects stores*: it has written pages back, or has read
+//! blank ones, which programs map in order to fill them. That decides only how hard the host's death is reported.
+//!
+//! Programs that share memory through a file rebuild it after a host's death, and are not registered.
+
+use std::sync::Arc;
+
+use catena_wire::meta::{MappingReport, Operation};
+
+use crate::Result;
+use crate::client::Core;
+use crate::inode::{Guard, Inode, State};
+
+/// What meta must know of one file's mappings, and what it has been told.
+#[derive(Default)]
+pub(crate) struct Mapper {
+    /// These two hold until the last writable handle is closed.
+    expects_stores: bool,
+    shares_memory: bool,
+    registered: Option<MappingReport>,
+    /// A registration has been sent, and no withdrawal has been answered since.
+    must_withdraw: bool,
+    must_settle: bool,
+    is_reporting: bool,
+    has_task: bool,
+    /// How often meta may have dropped the registration.
+    expiries: u64,
+}
+
+impl Mapper {
+    /// Meta forgets an expired mapper that had no pages, and waits for the others to settle.
+    pub fn record_expiry(&mut self) {
+        (self.registered, self.must_settle, self.expiries) = (None, self.must_withdraw, self.expiries + 1);
+    }
+
+    /// Meta passes a predecessor's registration on.
+    pub fn record_inherited(&mut self) {
+        (self.must_withdraw, self.must_settle) = (true, true);
+    }
+
+    pub fn record_write_back(&mut self) {
+        self.expects_stores = true;
+    }
+
+    pub fn record_last_close(&mut self) {
+        (self.expects_stores, self.shares_memory) = (false, false);
+    }
+}
+
+/// The second half counts, because a new array's file may begin with a header.
+fn looks_blank(bytes: &[u8]) -> bool {
+    bytes[bytes.len() / 2..].iter().all(|&byte| byte == 0)
+}
+
+impl Core {
+    /// Call before `bytes` become pages.
+    pub fn register_mapper(&self, inode: &Inode, bytes: &[u8]) -> Result<()> {
+        let is_blank = !bytes.is_empty() && looks_blank(bytes);
+        let state = &mut inode.state.lock();
+        state.stores.mapper.expects_stores |= is_blank && state.mappable_opens > 0;
+        while let Some(report) = self.due_registration(state) {
+            self.report_mapper(inode, state, report)?;
+        }
+        Ok(())
+    }
+
+    fn due_registration(&self, state: &mut State) -> Option<MappingReport> {
+        if state.mappable_opens == 0 || state.stores.mapper.shares_memory {
+            return None;
+        }
+        state.stores.mapper.shares_memory = state.locks.holds_mark();
+        let Mapper { expects_stores, shares_memory, registered, .. } = state.stores.mapper;
+        let report = if expects_stores { MappingReport::ExpectsStores } else { MappingReport::Writable };
+        (!shares_memory && registered != Some(report) && self.stores_flaws()).then_some(report)
+    }
+
+    /// Call now and then for each open file. A report can fall due with no page read: at a first write-back, after an expiry, or with
+    /// a new format level.
+    pub fn update_mapper_soon(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
+        if state.stores.mapper.has_task
+            || !state.stores.mapper.must_settle && self.late_registration(state).is_none()
+        {
+            return;
+        }
+        state.stores.mapper.has_task = true;
+        let (core, inode) = (self.clone(), inode.clone());
+        self.tasks.run(move || {
+            let state = &mut inode.state.lock();
+            // What fails is due again.
+            let _ = match core.late_registration(state) {
+                _ if state.stores.mapper.must_settle => core.settle_mapper(&inode, state),
+                Some(report) => core.report_mapper(&inode, state, report),
+                None => Ok(()),
+            };
+            state.stores.mapper.has_task = false;
+        });
+    }
+
+    fn late_registration(&self, state: &mut State) -> Option<MappingReport> {
+        let is_mapped =
+            state.stores.is_mapped && (state.pages.are_given() || state.stores.mapper.registered.is_some());
+        is_mapped.then(|| self.due_registration(state)).flatten()
+    }
+
+    fn settle_mapper(&self, inode: &Inode, state: &mut Guard<'_>) -> Result<()> {
+        let (invalidator, expiries) = (&self.inodes.invalidator, state.stores.mapper.expiries);
+        Guard::unlocked(state, || inode.session.wait_until_valid())?;
+        while invalidator.is_stale(inode.id) {
+            Guard::unlocked(state, || invalidator.wait_for_drop(inode.id))?;
+        }
+        inode.await_write_backs(state)?;
+        self.update_loss_at_meta(inode, state);
+        let is_current = state.stores.mapper.expiries == expiries;
+        if is_current { self.report_mapper(inode, state, MappingReport::Settled) } else { Ok(()) }
+    }
+
+    /// Call after a release. If it fails, the registration lasts as long as the session.
+    pub fn withdraw_mapper(&self, inode: &Inode, state: &mut Guard<'_>) {
+        let is_due = |state: &State| state.writable_opens == 0 && state.stores.mapper.must_withdraw;
+        if is_due(state) {
+            self.update_loss_at_meta(inode, state);
+        }
+        while is_due(state) && self.report_mapper(inode, state, MappingReport::Closed).is_ok() {}
+    }
+
+    /// If another report is in flight, only waits for that one, so that none overtakes another.
+    fn report_mapper(&self, inode: &Inode, state: &mut Guard<'_>, report: MappingReport) -> Result<()> {
+        let mapper = &mut state.stores.mapper;
+        if std::mem::replace(&mut mapper.is_reporting, true) {
+            return inode.wait_while(state, |state| state.stores.mapper.is_reporting);
+        }
+        let expiries = mapper.expiries;
+        match report {
+            MappingReport::Closed => mapper.registered = None,
+            MappingReport::Settled => {}
+            _ => mapper.must_withdraw = true,
+        }
+        let operation = Operation::ReportMapping { inode: inode.id, report };
+        let outcome = Guard::unlocked(state, || {
+            // The level comes with the table. Below it, there is no registration to inherit.
+            inode.session.wait_for_table()?;
+            self.stores_flaws().then(|| inode.session.call(operation)).transpose()
+        });
+        let mapper = &mut state.stores.mapper;
+        mapper.is_reporting = false;
+        inode.changed.notify_all();
+        outcome?;
+        match report {
+            MappingReport::Closed => (mapper.must_withdraw, mapper.must_settle) = (false, false),
+            _ if mapper.expiries != expiries => {}
+            MappingReport::Settled => mapper.must_settle = false,
+            _ => mapper.registered = Some(report),
+        }
+        Ok(())
+    }
+}
