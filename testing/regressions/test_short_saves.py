@@ -390,7 +390,6 @@ def test_a_sync_through_a_read_only_bind_mount_clears_no_loss(lab: Lab) -> None:
     expect(is_eio(attempt(os.rename, lab.path(1, "draft"), lab.path(1, "final"))), "the file is published")
 
 
-@known_issue("refusal-of-stores-outlasts-a-new-save")
 def test_a_host_whose_stores_were_refused_reads_another_hosts_new_save(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("array")

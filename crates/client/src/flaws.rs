@@ -31,7 +31,10 @@ impl Client {
 impl Core {
     /// For a file that may be unreadable. The state may have been unlocked.
     pub fn check_readable(&self, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
-        if state.has_refused_stores() || self.acquire(inode, state, Want::Name, None)?.is_unreadable {
+        let refusal = state.refusal_at_meta();
+        let is_unreadable = self.acquire(inode, state, Want::Name, None)?.is_unreadable;
+        refusal.filter(|_| !is_unreadable).inspect(|&refusal| state.end_refusal(refusal));
+        if is_unreadable || state.has_refused_stores() {
             return Err(Error::io("the file has lost writes; 'sync FILE' accepts it as it is"));
         }
         Ok(())

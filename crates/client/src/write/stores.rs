@@ -49,6 +49,8 @@ pub(crate) struct Stores {
     pub mapper: crate::mappers::Mapper,
     /// Some of the dropped stores found no room, so the file is [unreadable](crate::flaws).
     are_refused: bool,
+    /// When the stores were dropped that meta was last told of as refused.
+    refusal_at_meta: Option<Moment>,
     /// The latest threads to open the file for writing or to read its pages. They may have unmapped it by the time that they unlock.
     pub users: Vec<u32>,
 }
@@ -90,6 +92,16 @@ impl State {
 
     pub fn has_refused_stores(&self) -> bool {
         self.stores.are_refused && self.errors.has_unreported()
+    }
+
+    /// The time of the latest refusal, if meta knows of it. Meta then also knows when another host has ended it.
+    pub fn refusal_at_meta(&self) -> Option<Moment> {
+        self.stores.refusal_at_meta.filter(|&at| self.errors.dropped_at() == Some(at))
+    }
+
+    /// For a [refusal](Self::refusal_at_meta) that meta has since forgotten.
+    pub fn end_refusal(&mut self, refusal: Moment) {
+        self.stores.are_refused &= self.refusal_at_meta() != Some(refusal);
     }
 
     pub fn may_have_modified_pages(&self) -> bool {
@@ -303,7 +315,7 @@ impl Core {
             if outcome != Ok(true) {
                 return;
             }
-            state.stores.loss_at_meta = loss;
+            (state.stores.loss_at_meta, state.stores.refusal_at_meta) = (loss, loss.filter(|_| is_refusal));
         }
     }
 
