@@ -161,6 +161,6 @@ It took 2,193 s: 3,108 jobs passed, and 7 failed.
 | Python's lints | A long line | Shortened |
 | Two tests in `promises/frozen.rs` | A writer's `close` now reports what its `fsync` would, and these expected success | They expect `EIO` |
 | A directory's rename over an abandoned chain | One fix made it fail once, and another for as long as the file lacks bytes | The test expects the second |
-| `test_drops_that_wait_for_the_cluster_use_no_processor` | Fewer than 32 drops were waiting. Not traced. An early write-back was a wrong guess: with fresh stores, a wait for all 32 still ran out in 7 of the first 45 runs beside busy loops | It stores again once the mount is stopped, and needs only one waiting drop, which is looser. It then passed 18 of 18 |
+| `test_drops_that_wait_for_the_cluster_use_no_processor` | Fewer than 32 drops were waiting, in 7 of 45 runs beside busy loops. They did not wait for the cluster at all: each write-back was answered after an attempt to keep its pages, of 2 s at most. On a busy machine the first drops ended before the pool had grown for the last. An early write-back was a wrong guess | A stalled read fills the kernel's queue, so all 32 wait until the cut ends |
 
 Three of the seven were tests that one change had outdated, in suites that had not been run with it.

@@ -35,7 +35,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A `close` reports a dead host's loss although the bytes have been written again](close-reports-a-loss-that-was-rewritten.md) | needless error |
 | [After a snapshot, meta copies a last chunk without asking for room](copy-of-a-last-chunk-takes-preallocated-room.md) | broken promise |
 | [A creating `open` through an absolute symbolic link can give `ESTALE`](creating-open-through-a-link-gives-estale.md) | broken promise |
-| [A dead host that had only loaded from a writable mapping makes the file's next rename fail](dead-reader-of-a-writable-mapping-counts-as-a-loss.md) | needless error |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
@@ -54,7 +53,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The read proxy keeps its starter's cores and priority](proxy-keeps-its-starters-priority.md) | broken promise |
 | [A punch takes room, even another file's preallocated room](punch-takes-preallocated-room.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
-| [A host whose stores were refused cannot read the file after another host has saved it anew](refusal-of-stores-outlasts-a-new-save.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A host that returns reports its old loss for a file that has since been rewritten](returning-host-fails-a-rewritten-file.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
@@ -235,6 +233,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A process that had lost its lock could change the files that the lock guarded](lost-lock-file-guards-nothing.md) | lost data |
 | [Lowering a size without the inode lock could raise it unrecorded](lowering-without-the-lock-could-raise-the-size.md) | lost data |
 | [With over 256 incomplete files, a schedule deleted a file's last whole snapshot](many-incomplete-files-hid-a-newer-one.md) | lost data |
+| [A rename missed the stores of four kinds of mapping](mappings-that-were-not-registered.md) | lost data |
 | [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |
 | [The members that noticed a lost write were evicted](member-that-noticed-a-lost-write-was-evicted.md) | lost data |
 | [Meta expired healthy hosts whose renewals were waiting in its own inbox](meta-blamed-hosts-for-its-own-backlog.md) | lost data |
@@ -297,6 +296,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
 | [A resync overwrote good copies of a block with a corrupt one](resync-overwrote-good-blocks.md) | lost data |
 | [A backup whose last request was retried counted as two](retried-backup-counted-twice.md) | lost data |
+| [A host that returned from a partition dropped its stores, and told nobody](returning-host-drops-its-stores-unreported.md) | lost data |
 | [A chain that resumes from an older copy loses a fence, and the fenced write lands](rollback-loses-a-fence.md) | lost data |
 | [A schedule deleted the only snapshot that had a file's good version](schedule-deleted-a-files-last-good-snapshot.md) | lost data |
 | [While dead chains await the operator, a schedule deletes the snapshots that could restore their files](schedule-deletes-snapshots-while-chains-are-down.md) | lost data |
@@ -705,6 +705,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One dead host stops a snapshot schedule for an hour](dead-host-stops-a-schedule.md) | broken promise |
 | [A shared log gave `EBUSY` after one of its writers had died](dead-hosts-log-gives-ebusy.md) | broken promise |
 | [A dead host's slices keep their room](dead-hosts-slices-keep-their-room.md) | broken promise |
+| [A dead host that had only loaded from a writable mapping made the file unreadable](dead-reader-of-a-writable-mapping-counts-as-a-loss.md) | needless error |
 | [A direct append through io_uring was refused if its process also used `io_submit`](direct-ring-append-was-refused.md) | broken promise |
 | [`catena doctor` passes revoked credentials](doctor-passes-revoked-credentials.md) | broken promise |
 | [`..` gave `ESTALE` while another host kept moving the directory](dot-dot-failed-beside-moves.md) | broken promise |
@@ -787,6 +788,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [With thousands of volumes, evicting a rack took far too long](rack-loss-was-evicted-slowly-under-many-volumes.md) | broken promise |
 | [The mount took a wait for its own memory map for a wait for a page](raise-was-given-up-for-a-memory-lock.md) | broken promise |
 | [A rebuild fills the drives, and checkpoints fail](rebuild-fills-the-drives.md) | broken promise |
+| [A host whose stores were refused could not read the file after another host has saved it anew](refusal-of-stores-outlasts-a-new-save.md) | broken promise |
 | [After a meta failure, a refusal for room could take a minute](refusal-waited-for-withheld-room.md) | broken promise |
 | [A `ZERO_RANGE` that the quota refused had already grown the file](refused-zero-range-grows-the-file.md) | broken promise |
 | [`catena remount` failed on a healthy mount](remount-dropped-while-it-looked-for-the-key.md) | broken promise |

@@ -2,12 +2,11 @@
 
 import contextlib
 import os
-import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import HUNG, Lab, Mapping, expect, in_thread, known_issue, wait_until, write_file
+from harness import HUNG, PAGE, AsyncIo, Lab, Mapping, expect, in_thread, known_issue, wait_until, write_file
 from harness.reads import remembered_size
 from harness.workers import Worker
 
@@ -70,7 +69,8 @@ def test_drops_that_wait_for_the_cluster_use_no_processor(lab: Lab) -> None:
             for mapping in mappings:
                 mapping.store(0, b"x")
 
-        modify()
+        for mapping in mappings:
+            mapping.load(0, 1)
         return modify
 
     def load() -> Callable[[], bytes]:
@@ -82,18 +82,20 @@ def test_drops_that_wait_for_the_cluster_use_no_processor(lab: Lab) -> None:
     modified = [f"modified-{number}" for number in range(32)]
     for name in [*modified, "read"]:
         write_file(lab.path(0, name), b"old")
+    write_file(lab.path(1, "unread"), bytes(PAGE))
     storer, reader = Worker(store), Worker(load)
+    unread = os.open(lab.path(0, "unread"), os.O_RDONLY)
+    device = os.fstat(unread).st_dev
+    connection = lab.scratch / "connections" / str(os.major(device) << 20 | os.minor(device))
     lab.do("cut", "mount-0")
-    # The write-backs then come after the lease has ended, as most do if there are thousands.
-    lab.signal(signal.SIGSTOP, "mount-0")
-    # The kernel may have written the first stores back. A store waits for a write-back in progress.
-    storer.ask(seconds=1)
+    # A stalled read takes the only place in the kernel's queue, so no write-back ends before the cut does.
+    (connection / "max_background").write_text("1")
+    in_thread(lambda: AsyncIo.read(unread, PAGE, 0).wait()).settle()
+    assert storer.ask() is None
     write_file(lab.path(1, "read"), b"new")
-    lab.signal(signal.SIGCONT, "mount-0")
     found = reader.ask(seconds=1)
     expect(found is HUNG, f"after another host's synced write, a load gives {found!r}")
-    # One drop that polls exceeds the limit.
-    wait_until(lambda: sleeps_of_drops(lab), "a drop has begun")
+    wait_until(lambda: len(sleeps_of_drops(lab)) >= len(modified), "every file's drop has begun")
     before = sleeps_of_drops(lab)
     time.sleep(1)
     sleeps = sum(count - before.get(thread, count) for thread, count in sleeps_of_drops(lab).items())
