@@ -22,6 +22,16 @@ From format level 8, such a host registers with meta before its first page (`met
 Nothing is recorded before that call, so a host that was only cut off can return with no error. Files on which a program marks its presence with a lock, to use them as shared memory, are exempt, because their next user rebuilds them.
 That costs one commit at the first page fault and one after the last close. The rename also fails if the dead host had synced its stores, or, [once](dead-reader-of-a-writable-mapping-counts-as-a-loss.md), if it had only loaded through a writable descriptor.
 
+The first fault waits for that commit. The table has medians of 60 files, from one run on a busy machine, for `open`, `mmap`, one load and `close`. A commit took about 10 ms.
+
+| File and descriptor | 0.4.0 | With the registration |
+|---|---|---|
+| Old, read-only | 0.5 ms | 0.8 ms |
+| Old, for writing | 0.7 ms | 12.6 ms |
+| Changed in the last 30 s, for writing, which commits its ownership too | 22 ms | 19 ms |
+
+No way to save it has been built. A registration that is not durable before the first store is lost if the host and the leader fail together, as in a power cut.
+
 **Syncs and snapshots** at first ignored those registrations. A sync now calls the same `collect_stores`, and a snapshot lists the file as incomplete while a mapper that expected stores is silent.
 Telling a file's readers of each expiry would have cost a recall of them all. So a host with only a cached lease now asks meta at each `fsync`, which is one round trip.
 A sync makes other hosts drop the pages that they have mapped for writing, unless all concerned seem only to read. It waits until a dead mapper has expired.
