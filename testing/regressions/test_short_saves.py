@@ -334,6 +334,29 @@ def test_a_refused_write_is_made_good_only_by_durable_bytes(lab: Lab) -> None:
     expect(len(read_file(there)) == size + MIB, "the bytes that made the save whole are gone")
 
 
+def test_appends_do_not_make_a_refused_header_good(lab: Lab) -> None:
+    lab.up(mounts=3)
+    here, there, third = lab.paths("draft")
+    body = os.open(here, os.O_WRONLY | os.O_CREAT)
+    os.pwrite(body, b"body", 4 * MIB)
+    os.close(body)
+    lab.admin("quota", "--volume", 0, "--bytes", 1)
+    header = os.open(there, os.O_WRONLY)
+    assert attempt(os.pwrite, header, bytes(4000), 0).errno == errno.EDQUOT
+    os.close(header)
+    set_quota(lab)
+    first, second = (os.open(path, os.O_WRONLY | os.O_APPEND) for path in (there, third))
+    wait_until(lambda: attempt(os.write, first, bytes(5000)) == 5000, "there is room")
+    for log in [first, second] * 30:
+        os.write(log, bytes(5000))
+    # An appender that is left alone does not wait for its records to be durable.
+    os.close(second)
+    for _ in range(200):
+        os.write(first, bytes(5000))
+    os.close(first)
+    expect(is_eio(outcome := attempt(os.rename, here, beside(here))), f"the rename gives {outcome}")
+
+
 @known_issue("mended-save-still-counts-as-short")
 def test_a_save_that_was_made_again_before_the_refused_descriptor_closed_is_published(lab: Lab) -> None:
     lab.up()

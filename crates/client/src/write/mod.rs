@@ -468,7 +468,10 @@ impl Core {
                 interrupt::wait(&inode.changed, state).map(|()| None)
             }
             None => {
-                let may_return_early = matches!(write.position, Position::AnyEnd) && !write.is_synchronous();
+                // An append that returns early has no offset, so nobody could tell which refused bytes it makes good.
+                let may_return_early = matches!(write.position, Position::AnyEnd)
+                    && !write.is_synchronous()
+                    && state.refused_span.is_none();
                 self.append_shared(inode, state, bytes, may_return_early).and_then(|appended| {
                     write.is_announced = appended.is_announced;
                     let announced = write.write_options.announced.filter(|_| appended.is_announced);
