@@ -32,7 +32,7 @@ The least is a lookup and a change, since the kernel looks a name up first. The 
 **Cost.** A look at the stack takes about 25 µs, and needs root and Linux 5.11. After 16 looks at one directory within a second, the mount asks for the lease.
 It also does so after two lookups there have found nothing. Our first version did not, and a host that polled for a file paid a call for each look, where it had paid two a second.
 A walk that begins in the first 1.2 s of an outage now gets as far as its first uncached name, as it did whenever it had the lease. There it can wait for another thread's lookup of that name, which no signal ends.
-Later walks wait at their first check, as before.
+So a directory's checks ask meta once its lookups have gone unanswered for 0.1 s. Later walks wait at their first check, as before.
 
 ## 3,000 ranks on one machine
 

@@ -10,6 +10,7 @@
 
 **Fix.** Meta tells a successor whether the session that it took over had expired. Only then can a leased name have changed unknown to the host.
 Such a successor answers a thread's first change with `ESTALE`, and the kernel walks the path again. That applies to the threads that it hears from within 10 s of the takeover, unless it has seen their whole path (`mount/src/adapter/by_path.rs`).
+A walk that has had `ESTALE` already is whole, and the kernel does not repeat a `bind`, so neither is refused. Our first version refused both, which an outside test found.
 
 **Cost.** The kernel repeats a call only once. So if such an `open` then loses a race to create its file, the program gets `ESTALE`.
 

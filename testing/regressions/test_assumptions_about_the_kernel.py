@@ -18,12 +18,10 @@ def test_a_signal_that_dumps_core_ends_a_call_that_waits_for_the_cluster(lab: La
         return read_file(lab.path(0, name))
 
     lab.up()
-    # The kernel keeps a second lookup of one name waiting, with no request, and no signal ends that.
-    for name in "SIGQUIT", "SIGABRT", "file":
-        write_file(lab.path(1, name), b"data")
+    write_file(lab.path(1, "file"), b"data")
     lab.signal(signal.SIGSTOP, "meta-0")
     fatal = {
-        it: in_process(read, it, signal.SIG_DFL, it.name).settle(0.2)
+        it: in_process(read, it, signal.SIG_DFL, "file").settle(0.2)
         for it in (signal.SIGQUIT, signal.SIGABRT)
     }
     caught = in_process(read, signal.SIGQUIT, lambda *_: None, "file").settle(0.2)

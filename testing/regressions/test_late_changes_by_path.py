@@ -1,6 +1,7 @@
 """A change by path that waits through an outage acts on what the path names afterwards, if at all."""
 
 import os
+import socket
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -164,6 +165,23 @@ def test_a_late_change_spares_what_was_published_although_the_serving_process_cr
     expect(not changed, f"these have changed a published directory: {changed}")
     unchanged = [name for name in late if describe(lab.path(1, f"{name}/draft")) == original]
     expect(not unchanged and not any(outcomes.values()), f"the calls give {outcomes}; no effect: {unchanged}")
+
+
+def test_no_call_gives_estale_after_a_crash_in_a_partition(lab: Lab) -> None:
+    lab.up()
+    lab.path(1, "draft").mkdir()
+    os.chdir(lab.path(0))
+    calls = {"open": (Path("draft").stat, lambda: write(os, Path("draft/new"), "wb"))}
+    late = start_together(calls, lambda: lab.do("cut", "mount-0"))
+    lab.path(1, "draft").rmdir()
+    lab.path(1, "draft").mkdir()
+    time.sleep(2)  # Meta forgets a removed directory after a second.
+    lab.do("crash", "mount-0")
+    lab.do("heal", "mount-0")
+    outcomes = [late["open"].outcome(60)]
+    os.chdir("draft")
+    outcomes.append(in_thread(socket.socket(socket.AF_UNIX).bind, "socket").outcome(60))
+    expect(outcomes == [None, None], f"the open and the bind give {outcomes}")
 
 
 def test_a_late_change_through_a_descriptor_follows_its_file(lab: Lab) -> None:

@@ -25,7 +25,7 @@ use crate::following::Following;
 use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::HeldLocks;
 use crate::late_grants::LateGrants;
-use crate::names::checks::Checks;
+use crate::names::checks::{Checks, Lookups};
 use crate::names::prefetch::Prefetcher;
 use crate::read::invalidator::Invalidator;
 use crate::read::pages::Pages;
@@ -132,6 +132,7 @@ pub(crate) struct State {
     absent: HashSet<Name>,
     pub prefetcher: Prefetcher,
     pub checks: Checks,
+    pub lookups: Lookups,
     /// Present exactly while the mode is `Owned`.
     pub owner: Option<Box<Owner>>,
     /// The epoch of an ownership that has ended here, while its final commit is in flight.
@@ -249,6 +250,7 @@ impl State {
             absent: HashSet::default(),
             prefetcher: Prefetcher::default(),
             checks: Checks::default(),
+            lookups: Lookups::default(),
             owner: None,
             committing_epoch: None,
             ended_epoch: Epoch(0),

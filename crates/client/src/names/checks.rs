@@ -7,6 +7,8 @@
 //! Telling a check from a `stat` costs about a tenth of a call. A directory that is checked often therefore gets its lease.
 //! So does one in which a program keeps looking for absent names, since only that lease covers their absence.
 
+use std::time::Duration;
+
 use catena_types::lease_times::DIRECTORY_LEASE;
 use catena_types::{InodeId, Moment};
 
@@ -14,6 +16,33 @@ use crate::{Attributes, Client};
 
 /// Of the checks within one lease's length, every so many ask meta.
 const MAX_CHECKS_WITHOUT_CALL: u8 = 16;
+/// The kernel keeps a second lookup of a name behind the first, where no signal ends the wait. So once a directory's lookups have
+/// had no answer for this long, its checks wait for meta instead.
+const MAX_LOOKUP_WAIT: Duration = Duration::from_millis(100);
+
+/// A directory's lookups that are at meta.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Lookups {
+    count: u32,
+    unanswered_since: Moment,
+}
+
+impl Lookups {
+    pub fn begin(&mut self, now: Moment) {
+        if self.count == 0 {
+            self.unanswered_since = now;
+        }
+        self.count += 1;
+    }
+
+    pub fn end(&mut self) {
+        self.count -= 1;
+    }
+
+    fn are_stalled(&self, now: Moment) -> bool {
+        self.count > 0 && now - self.unanswered_since >= MAX_LOOKUP_WAIT
+    }
+}
 
 /// A directory's recent checks that found no lease on its times.
 #[derive(Clone, Copy, Default)]
@@ -58,6 +87,9 @@ impl Client {
             return None;
         }
         let mut state = inode.state.lock();
+        if state.lookups.are_stalled(Moment::now()) {
+            return None;
+        }
         let lacks_only_times = state.is_directory() && state.names && !state.knows_contents();
         if !lacks_only_times
             || state.take_absent_names()

@@ -312,7 +312,10 @@ impl Core {
         if is_immutable && let Some(found) = self.lookup_in_pages(&directory, name)? {
             return Ok(Entry::Inode(found));
         }
-        self.call_for_entry(&directory.session, Vec::new(), operation, parent, name).inspect_err(|error| {
+        directory.state.lock().lookups.begin(Moment::now());
+        let found = self.call_for_entry(&directory.session, Vec::new(), operation, parent, name);
+        directory.state.lock().lookups.end();
+        found.inspect_err(|error| {
             if error.is(meta::Error::NotFound) {
                 directory.state.lock().record_absent(name, lease_generation);
             }

@@ -8,7 +8,7 @@ use catena_types::Moment;
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno};
-use crate::fuse::abi::{InHeader, SetattrIn, opcode::*, set};
+use crate::fuse::abi::{InHeader, MknodIn, SetattrIn, opcode::*, set};
 use crate::fuse::{Request, caller};
 use crate::kernel::nodes::ROOT_NODE;
 
@@ -32,7 +32,10 @@ impl Adapter {
             _ => return serve(),
         };
         let steps = self.trails.steps_to(header.pid, &[InodeId(header.node), other]);
-        let lacks_steps = self.may_lack_outdated_steps(header, &steps, other)?;
+        // The kernel does not repeat a `bind`, and a new socket destroys nothing.
+        let is_bind =
+            header.opcode == MKNOD && arguments.take::<MknodIn>()?.mode & libc::S_IFMT == libc::S_IFSOCK;
+        let lacks_steps = !is_bind && self.may_lack_outdated_steps(header, &steps, other)?;
         let has_steps = !steps.is_empty();
         let outcome = match lacks_steps {
             true => Err(Errno::STALE),

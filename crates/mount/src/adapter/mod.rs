@@ -367,6 +367,9 @@ impl Adapter {
     /// Call before any request is refused with `errno`. Returns the error to send.
     pub fn prepare_refusal(&self, request: InHeader, errno: Errno, may_wait: &dyn Fn() -> bool) -> Errno {
         self.end_retry_at_refusal(request);
+        if errno == Errno::STALE {
+            self.trails.record_new_walk(request.pid);
+        }
         self.sizes.keep_lock_from_limited_appends(request, may_wait);
         self.deleted_directories.translate(request.node, errno)
     }

@@ -31,7 +31,7 @@ struct Trail {
     directory_checked_at: Option<Moment>,
     /// When the first of its requests began.
     began: Option<Moment>,
-    /// This process has served a change of the thread's, so its later walks are whole.
+    /// This process has served a change of the thread's, or has made it start again, so its later walks are whole.
     follows_change: bool,
 }
 
@@ -93,6 +93,11 @@ impl Trails {
             Some(Trail { follows_change: true, .. }) => None,
             trail => Some(trail.and_then(|it| it.began).unwrap_or_else(Moment::now)),
         }
+    }
+
+    /// The thread has been given `ESTALE`, so the kernel walks its path again, and for the last time.
+    pub fn record_new_walk(&self, thread: u32) {
+        self.0.lock().renew(thread).follows_change = true;
     }
 
     /// The thread's change has been answered. `may_go_on` keeps the steps for a further request of the same call.
