@@ -4,6 +4,7 @@
 On one machine, each way gave the reads only what it took from the checkpoint, because both are limited by the same cores and memory. What helped was to make [writes cheaper](lent-writes.md): reads during a checkpoint
 rose from 1.7-1.9 to 2.3-2.5 GiB/s, and the checkpoint from 2.0 to 2.2-2.3. **The aim of keeping 60% of the reads is missed.**
 We later found that the *slowest* reads and appends gain far more than the checkpoint loses if hosts send fewer chunks at once. So the product has [a window that follows the reads](#a-window-that-follows-the-reads).
+[The job](#the-result) now runs at 1.1 times the rate of `d3893ef7`, with 0.7 times its p99.9. **The aims were 1.5 and 0.5.**
 
 ## Where reads wait
 
@@ -113,7 +114,43 @@ A host whose reads become slower for another reason, in the middle of a long bur
 In that trial, reading half as far ahead changed the longest mapped sample by -15 and the longest in small calls by +13, and page faults of 256 KiB changed the former by +12.
 `O_NOATIME`, keeping nothing in the hosts' caches, and replacing nothing in the servers' changed nothing that we could measure.
 
+## The result
+
+`testing/measure/from-drives train`, unchanged, on plain mounts. The builds ran in turn after a warm-up, on three VMs of 32 AMD EPYC cores. **Their hosts were busy:** up to 19% of a run's time was stolen, on the whole more from the new code, and the rate follows that.
+
+| | `d3893ef7` | With the window (`f9f41cf6`) | Ratio of the medians |
+|---|---|---|--:|
+| GiB/s, first VM | 4.06, 3.00, 4.10, 4.39 | 4.22, 3.78, 5.31, 4.79 | 1.10 |
+| Second VM | 4.48, 4.26, 4.68, 5.02 | 4.71, 4.93, 5.24, 5.28 | 1.11 |
+| p99.9, ms, first VM | 312, 357, 308, 268 | 222, 277, 192, 212 | 0.70 |
+| Second VM | 310, 336, 292, 246 | 207, 252, 196, 210 | 0.69 |
+| **On the second VM:** p99.9 of whole samples, ms | 74, 68, 87, 70 | 29, 23, 30, 24 | 0.37 |
+| Of samples in small calls | 333, 394, 325, 331 | 144, 175, 143, 150 | 0.44 |
+| Of mapped samples | 331, 396, 304, 331 | 224, 273, 229, 233 | 0.70 |
+| Of appends | 637, 498, 827, 588 | 112, 47, 55, 41 | 0.08 |
+| Reads during the checkpoint, GiB/s | 1.92, 2.00, 2.06, 2.39 | 3.24, 2.93, 3.22, 3.09 | 1.55 |
+| That checkpoint, GiB/s | 1.97, 2.07, 1.95, 1.90 | 1.83, 1.76, 1.76, 2.00 | 0.92 |
+| Mapped samples alone, GiB/s | 3.5, 2.6, 2.8, 3.4 | 2.6, 3.0, 3.2, 3.0 | 0.97 |
+| Small calls alone, GiB/s | 6.7, 5.6, 4.8, 7.1 | 5.1, 5.7, 6.1, 6.1 | 0.96 |
+| **On the first VM:** mapped samples alone, GiB/s | 2.5, 2.8, 2.4, 4.0 | 2.6, 3.0, 2.8, 2.7 | 1.04 |
+| A checkpoint of 1 GiB alone, GiB/s | 2.52, 2.56, 2.45, 2.65 | 3.06, 3.53, 3.35, 3.08 | 1.27 |
+| Small files created, a second (`metadata`) | 1,129; 1,173; 1,038; 1,182 | 1,168; 1,212; 1,274; 998 | 1.03 |
+| Small files read, a second | 7,218; 7,251; 6,205; 6,835 | 8,141; 7,830; 7,847; 6,329 | 1.12 |
+
+**The third VM ran first, and its figures are worse.** There `d3893ef7` gave 5.48, 4.18 and 5.98 GiB/s with 0 to 1% stolen. The window's code gave 3.16, 6.41 and 4.58 with 19, 1 and 11% stolen, and a p99.9 of 277, 159 and 213 ms against 261, 340 and 327.
+Its small calls alone gave 5.0 to 6.1 GiB/s against 7.0 to 7.3, and its mapped samples 2.8 to 3.5 against 1.9 to 3.9. So these runs cannot rule out a loss of a tenth in either. The Python package was not timed.
+
+The ratios include all the work since `d3893ef7`. Without the window, `59ebed6e` gave 6.30 GiB/s and 263 ms against 6.10 and 283, in one run each, and cost 3.62 CPU-s/GiB against 3.83 flat out. So its bug fixes had not slowed the job measurably.
+
+## What stands in the way
+
+- **The rate: memory.** A byte that is read [crosses the bus ten times](memory-crossings.md), which limits these machines to 10.5 GiB/s, and whole reads alone reach 9.3 to 10.6. By the same count a checkpoint's byte crosses about 26 times. With one checkpoint and its restore in ten seconds,
+  the limit is about 9.8 GiB/s. The aim is 9.2 on a quiet machine, so small calls and mappings would have to be nearly as cheap as whole reads. Alone they reach 7 and 3.5.
+- **No one function is to blame.** Flat out at `59ebed6e`, 35% of the machine was idle. The mounts took 26%, the servers 17%, the benchmark 12% and the loop devices 8%. Four copies in the kernel and the two checks came to 21%, and no other function of ours reached 1%.
+- **p99.9: mapped samples.** It is more than halved for each other kind. The 32 loaders are threads of one process, and on average 7.3 of them [waited for its memory map](loader-bottlenecks.md#mapped-samples), against 3.1 for a page.
+  We suspect that `mmap` holds that lock while it waits for other loaders' page reads of its file, since it [drops the file's pages](mapped-reads.md#what-mmap-drops). That is not proven.
+
 ## What is left
 
-- With hosts and servers on separate machines, they share only links and drives. Doubling and turns may be free there. We have not measured that.
+- With hosts and servers on separate machines, they share only links and drives. Doubling and turns may be free there. We have not measured that, nor the window.
 - On saturated drives, the weights of [the drive's queue](drive-queues.md#what-the-shares-cost) decide, and give reads 80%.
