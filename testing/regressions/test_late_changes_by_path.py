@@ -9,7 +9,7 @@ from threading import Barrier
 from typing import Any
 
 import pytest
-from harness import Lab, expect, in_thread, read_file, write_file
+from harness import Lab, attempt, expect, in_thread, read_file, write_file
 from harness.calls import Call
 from test_lost_locks import is_eio
 from test_restores import back_up
@@ -165,6 +165,24 @@ def test_a_late_change_spares_what_was_published_although_the_serving_process_cr
     expect(not changed, f"these have changed a published directory: {changed}")
     unchanged = [name for name in late if describe(lab.path(1, f"{name}/draft")) == original]
     expect(not unchanged and not any(outcomes.values()), f"the calls give {outcomes}; no effect: {unchanged}")
+
+
+def test_a_late_open_follows_a_link_anew_although_the_serving_process_crashed(lab: Lab) -> None:
+    lab.up()
+    link = lab.path(0, "current")
+    for name in "old", "new":
+        lab.path(1, name).mkdir()
+    lab.path(1, "current").symlink_to("old")
+    calls = {"open": (link.readlink, lambda: write(os, link / "shard", "wb"))}
+    late = start_together(calls, lambda: lab.do("cut", "mount-0"))
+    lab.path(1, "next").symlink_to("new")
+    lab.path(1, "next").rename(lab.path(1, "current"))
+    write_file(lab.path(1, "old/shard"), b"finished")
+    lab.do("crash", "mount-0")
+    lab.do("heal", "mount-0")
+    outcome = late["open"].outcome(60)
+    shards = [attempt(read_file, lab.path(1, f"{name}/shard")) for name in ("old", "new")]
+    expect(shards == [b"finished", b"late"], f"the open gives {outcome}, and the shards have {shards}")
 
 
 def test_no_call_gives_estale_after_a_crash_in_a_partition(lab: Lab) -> None:

@@ -3,14 +3,13 @@
 
 use std::time::Duration;
 
-use catena_client::{InodeId, Step, Walk};
+use catena_client::{InodeId, Walk};
 use catena_types::Moment;
 use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{InHeader, MknodIn, SetattrIn, opcode::*, set};
 use crate::fuse::{Request, caller};
-use crate::kernel::nodes::ROOT_NODE;
 
 /// A call that has waited through an outage for a directory's lock, with no request, makes its next one within this time.
 const MAX_WAIT_IN_KERNEL: Duration = Duration::from_secs(10);
@@ -35,7 +34,7 @@ impl Adapter {
         // The kernel does not repeat a `bind`, and a new socket destroys nothing.
         let is_bind =
             header.opcode == MKNOD && arguments.take::<MknodIn>()?.mode & libc::S_IFMT == libc::S_IFSOCK;
-        let lacks_steps = !is_bind && self.may_lack_outdated_steps(header, &steps, other)?;
+        let lacks_steps = !is_bind && self.may_lack_outdated_steps(header)?;
         let has_steps = !steps.is_empty();
         let outcome = match lacks_steps {
             true => Err(Errno::STALE),
@@ -53,17 +52,12 @@ impl Adapter {
     }
 
     /// Whether an earlier serving process may have answered a part of the walk, and then lost its leases. Nothing tells which names
-    /// to check, so the kernel must walk again. It does so only once, which is why no other walk is refused on suspicion.
-    fn may_lack_outdated_steps(&self, header: InHeader, steps: &[Step], other: InodeId) -> Result<bool> {
+    /// to check, so the kernel must walk again. Even steps that begin at the root may be only those of a link's target.
+    fn may_lack_outdated_steps(&self, header: InHeader) -> Result<bool> {
         let Some(first_heard) = self.trails.first_heard_before_any_change(header.pid) else {
             return Ok(false);
         };
-        let (inode, root) = (InodeId(header.node), self.nodes.inode(ROOT_NODE));
-        let is_reached = |inode| inode == root || steps.iter().any(|step| step.found == inode);
-        if steps.iter().map(|step| step.parent).chain([inode, other]).all(is_reached) {
-            return Ok(false);
-        }
-        let ended_at = self.client.outage_of_predecessor_ended_at(inode).errno()?;
+        let ended_at = self.client.outage_of_predecessor_ended_at(InodeId(header.node)).errno()?;
         Ok(ended_at.is_some_and(|at| first_heard < at + MAX_WAIT_IN_KERNEL))
     }
 
