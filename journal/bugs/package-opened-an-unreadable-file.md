@@ -8,8 +8,10 @@
 
 **Cause.** Only a mount's `open` checked that the file is readable, so the package failed at its first read, after it had opened the destination.
 
-**Fix.** The package and the read proxy make the same check when they open a file only to read it.
+**Fix.** Both read a byte of the source first.
 
-**Cost.** None for a readable file.
+**Attempt.** Refusing the `open` itself broke `open(path).fsync()`, with which a program accepts a file as it is. The package's tests found that.
+
+**Cost.** A read of one byte for each copy, and another `open` for `get`. A program's own copying loop still meets the error at its first read.
 
 **Test.** `test_the_package_empties_no_destination_for_a_copy_of_an_unreadable_file` in `testing/regressions/test_short_saves.py`.

@@ -393,6 +393,7 @@ class CatenaFileSystem(AbstractFileSystem):
         with self.client.open(path1) as source:
             if (existing := self._status(path2)) and existing.st_ino == source.stat().st_ino:
                 raise shutil.SameFileError(f"{path1} and {path2} are the same file")
+            _check_readable(source)
             # A copy has the same bytes, whatever their compression.
             options.pop("compression", None)
             with self.open(path2, "wb", exclusive=_is_exclusive(mode), **options) as target:
@@ -436,6 +437,9 @@ class CatenaFileSystem(AbstractFileSystem):
 
     def get_file(self, rpath: Any, lpath: Any = None, *arguments: Any, **options: Any) -> None:
         self._refuse_same_file(rpath, lpath)
+        if self.isfile(rpath):
+            with self.client.open(rpath) as source:
+                _check_readable(source)
         super().get_file(rpath, lpath, *arguments, **options)
 
     def _refuse_same_file(self, remote: Any, local: Any) -> None:
@@ -636,6 +640,11 @@ def _is_exclusive(mode: str) -> bool:
 
 def _inside(directory: Path, source: Path) -> str:
     return posixpath.join(plain(directory), posixpath.basename(plain(source)))
+
+
+def _check_readable(source: File) -> None:
+    """A file that has lost writes still opens. Its copy must fail before it empties its target."""
+    source.pread(1, 0)
 
 
 def _copy(source: File, target: File) -> None:

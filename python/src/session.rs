@@ -122,11 +122,7 @@ impl Session {
 
     /// Opens for reading what an ancestor of this process had open, whatever has become of its name.
     fn reopen(&self, python: Python<'_>, path: OsString, inode: u64) -> PyResult<Handle> {
-        let handle = call(python, &path, || match self.backend.client() {
-            // Even an unreadable file, since a sync may be about to clear its loss.
-            Ok(client) => client.open(InodeId(inode), OpenOptions::default()),
-            Err(_) => self.backend.reader().open_to_read(InodeId(inode)),
-        })?;
+        let handle = call(python, &path, || self.backend.reader().open_to_read(InodeId(inode)))?;
         Ok(Handle::new(self.backend.clone(), handle, InodeId(inode), path))
     }
 

@@ -76,8 +76,7 @@ impl Reader for Client {
     }
 
     fn open_to_read(&self, inode: InodeId) -> Result<Handle> {
-        let handle = self.open(inode, OpenOptions::default())?;
-        self.check_readable(handle).map(|()| handle).inspect_err(|_| _ = self.release(handle))
+        self.open(inode, OpenOptions::default())
     }
 
     fn known_loss(&self, handle: Handle) -> Result<Serial> {
