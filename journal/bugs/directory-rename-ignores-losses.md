@@ -38,6 +38,7 @@ A sync makes other hosts drop the pages that they have mapped for writing, unles
 
 **Still open.** A `close` does not ask the mappers, nor does the sync of a host that is writing the file. That was built: an owner's grant said that a mapper was lost. But every overwrite beside a frozen or cut-off mapper then failed its `fsync`,
 although it might have replaced the very bytes at risk, and meta does not know which those are. It was taken out.
+A host that stores to its own mapping counts as writing. At first it did not, and the random fault test found each survivor's `msync` failing after another mapper's death.
 
 **Test.** `test_a_directorys_rename_reports_another_hosts_dropped_stores`, `test_another_hosts_sync_or_rename_reports_dropped_stores` and `test_a_directorys_rename_fails_until_the_loss_below_it_is_cleared` in `testing/regressions/test_silent_hosts.py`.
 `testing/regressions/test_unsaved_stores.py` has those of mappings. `test_a_writers_sync_reports_a_dead_hosts_stores` there shows what is open.

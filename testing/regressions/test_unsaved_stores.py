@@ -108,6 +108,16 @@ def test_a_writers_sync_reports_a_dead_hosts_stores(lab: Lab) -> None:
     expect(is_eio(synced := attempt(os.fsync, shard)), f"the sync gives {synced}")
 
 
+def test_a_host_syncs_its_own_stores_after_another_mappers_death(lab: Lab) -> None:
+    lab.up()
+    mapped_shard(lab, "draft")
+    own = Mapping(opened(lab.path(1, "draft/shard")), PAGE)
+    lab.kill("mount-0")
+    own.store(8, b"own")
+    expect((synced := attempt(own.sync)) is None, f"the sync gives {synced}")
+    expect(is_eio(attempt(os.rename, lab.path(1, "draft"), lab.path(1, "final"))), "the shard is published")
+
+
 def test_a_sync_saves_another_hosts_stores(lab: Lab) -> None:
     lab.up()
     for name in "new", "old":

@@ -269,13 +269,15 @@ fn sync_at_meta(file: &OpenFile, state: &mut Guard<'_>, is_for_close: bool) -> R
     // Meta learns of this client's own loss when the mode has been given up.
     inode.wait_while(state, State::is_mode_ending)?;
     // Other hosts may have stores beside a cached lease.
-    let may_miss_stores =
-        !is_for_close && state.owner.is_none() && !state.is_immutable && !state.is_directory();
+    let has_stores = state.stores.mapper.expects_stores();
+    let is_writing = has_stores || state.owner.is_some();
+    let may_miss_stores = !is_for_close && !is_writing && !state.is_immutable && !state.is_directory();
     if needs_no_sync_at_meta(file, state) && !may_miss_stores {
         return Ok(None);
     }
     let lease_generation = state.lease_generation;
-    let operation = Operation::Sync { inode: inode.id, known_loss, is_appender: false, is_for_close };
+    let operation =
+        Operation::Sync { inode: inode.id, known_loss, is_appender: false, is_for_close, has_stores };
     match Guard::unlocked(state, || inode.session.call(operation)) {
         Ok(Reply::DroppedWrites(serial)) => Ok(Some(serial)),
         Ok(_) => {

@@ -57,8 +57,10 @@ impl Volume {
         inode: InodeId,
         known_loss: Serial,
         is_for_close: bool,
+        has_stores: bool,
     ) -> Attempt<Option<Serial>> {
-        let asks_mappers = !is_for_close && !self.tree.writers.contains(&(inode, waiter.client));
+        let is_writing = has_stores || self.tree.writers.contains(&(inode, waiter.client));
+        let asks_mappers = !is_for_close && !is_writing;
         if asks_mappers {
             self.collect_stores(inode, Some(waiter.client))?;
         }

@@ -349,7 +349,13 @@ fn a_call_deep_in_a_queue_is_withdrawn_at_once() {
 }
 
 fn sync(inode: InodeId) -> Operation {
-    Operation::Sync { inode, known_loss: Serial(0), is_appender: false, is_for_close: false }
+    Operation::Sync {
+        inode,
+        known_loss: Serial(0),
+        is_appender: false,
+        is_for_close: false,
+        has_stores: false,
+    }
 }
 
 fn lease_chunk((inode, epoch): (InodeId, Epoch), index: usize) -> Operation {

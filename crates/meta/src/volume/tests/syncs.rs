@@ -9,7 +9,13 @@ use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 /// Through a descriptor that has just been opened.
 fn sync(inode: InodeId) -> Operation {
-    Operation::Sync { inode, known_loss: Serial(u64::MAX), is_appender: false, is_for_close: false }
+    Operation::Sync {
+        inode,
+        known_loss: Serial(u64::MAX),
+        is_appender: false,
+        is_for_close: false,
+        has_stores: false,
+    }
 }
 
 fn has_dropped_writes(rig: &mut Rig, inode: InodeId) -> bool {
@@ -153,8 +159,13 @@ fn an_appender_that_a_new_leader_does_not_know_of_is_told_of_lost_appends() {
     let (inode, _) = shared_file(&mut rig);
     order(&mut rig, A, inode, 1);
     lose_with_the_leader(&mut rig);
-    let appenders_sync =
-        Operation::Sync { inode, known_loss: Serial(0), is_appender: true, is_for_close: false };
+    let appenders_sync = Operation::Sync {
+        inode,
+        known_loss: Serial(0),
+        is_appender: true,
+        is_for_close: false,
+        has_stores: false,
+    };
     assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
 }
 
@@ -223,8 +234,13 @@ fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
     rig.rejoin(B, vec![claim]);
     rig.rejoin(C, vec![]);
     expire(&mut rig, A);
-    let appenders_sync =
-        Operation::Sync { inode, known_loss: Serial(0), is_appender: true, is_for_close: false };
+    let appenders_sync = Operation::Sync {
+        inode,
+        known_loss: Serial(0),
+        is_appender: true,
+        is_for_close: false,
+        has_stores: false,
+    };
     assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
 }
 
