@@ -2,7 +2,7 @@
 
 **Summary.** An append returns only once every reader's kernel [has the new size](followed-sizes.md). That took a second call from each appender, three messages for each reader in each round,
 several commits in sequence, and a walk over all readers at every call. Now an append takes one call and waits for one commit, a notice carries the size, and meta's work for a call does not depend on the number of readers.
-Sizes are as exact as before. **A lone writer beside a reader is still slow, and a dead reader still stops a log for 11 s**, because [the only way out makes `FIONREAD` wrong](#what-stands-in-the-way).
+Sizes are as exact as before. 3,000 hosts make 5,900 appends a second beside 500 tailers, against a target of 20,000. **A lone writer beside a reader is still slow, and a dead reader still stops a log for 11 s**, because [the only way out makes `FIONREAD` wrong](#what-stands-in-the-way).
 
 The code is `meta/src/volume/followers.rs`, `follower_set.rs` and `client/src/read/growing.rs`.
 
@@ -34,10 +34,33 @@ A lone appender no longer returns early beside a follower. Its announcement wait
 
 ## Measurements
 
-`catena-test measure tailed-log LAB --appenders 300 --tailers 50`, with the lab in memory and everything on four cores of a very busy machine. It checks every record, and each tailer's size whenever a call returns.
-In two alternating runs, the first design made 3,374 and 3,990 appends a second, against 1,964 and 2,945 before.
+**At full size** ([3,000 mounts](time-at-full-size.md), one run each, before the change for hosts that append and read). The earlier code was not run there with tailers.
+
+| One log | Appends a second | A typical append | A record is seen after |
+|---|--:|--:|--:|
+| No tailer | 19,800 | | |
+| 500 tailers | 5,900 | 0.48 s | 1.0 s, and 2.1 s for the slowest 1% |
+| 500 tailers, at a set pace | 3,000 | | 0.57 s |
+
+**On one machine.** `catena-test measure tailed-log LAB --appenders 300 --tailers 50` checks every record, and each tailer's size whenever a call returns.
+The lab was in memory, and everything shared four cores of a very busy machine, so only large differences mean anything. The runs were in turn, within each row.
+
+| Appends a second | Before | After |
+|---|--:|--:|
+| Without sizes in notices, and with 600 appenders and 100 tailers | 1,897, 1,485 | 2,555, 1,352 |
+| With the first design for sizes in notices | 1,964, 2,945 | 3,374, 3,990 |
+| Meta's processor time for each of those appends, µs | 335, 290 | 229, 198 |
+
+The second build made 12,109 a second with no tailer, and 5,895 if the tailers read once a second and not ten times.
+
+**Each change's own gain was not timed,** and nor was the final design against the old one. The table of counts above is from reading the code. With eight real mounts, the noise was larger than any difference.
+One of those runs had an append of 4 s, on cores that another lab was using too. Thirty further starts of such a log had none over 0.4 s, and its cause is unknown.
 
 ## What stands in the way
+
+**The target for a crowd was 20,000 a second, each seen within 1 s. It is missed by a factor of 3.4.** A kernel lets one append at a time through, so 3,000 hosts need an append to return in 0.15 s, and it takes 0.48.
+The run did not trace that time. Two causes are likely. An append waits for the round in progress and then for its own, and a round is as slow as the slowest of 500 hosts.
+And all tailers read the same chunk, from its three replicas, which also take the appends. To try next: rounds that overlap, so that each follower is told again as soon as it has answered.
 
 The targets for one writer were 70% of its rate beside `tail -f` or 64 idle readers, and a stall of 0.5 s when one of them dies. Both are missed.
 
