@@ -11,8 +11,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [For a second after a writer closes a copy of its descriptor, other hosts' writes are not durable](closed-copy-lets-other-hosts-buffer.md) | lost data |
 | [On a large cluster, the writes of the last 22 s can be lost unnoticed if all their drives forget them](commit-counts-are-saved-late-on-a-large-cluster.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
+| [After a restore, a half-written checkpoint can be published with its directory](restored-half-file-passes-for-a-log.md) | lost data |
 | [`rm` and `shutil.move` that wait through a restore can still destroy the only whole checkpoint](tools-outlast-a-restore.md) | lost data |
 | [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
+| [`FIONREAD` stays too large on a host that was frozen during a truncate](fionread-stays-too-large-after-a-freeze.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [A killed process's write can land in some of its chunks only](killed-shared-write-skips-a-chunk.md) | wrong answer |
 | [A shared write that gives `ENOSPC` can have stored one of its chunks](refused-shared-write-stores-a-part.md) | wrong answer |
@@ -37,6 +39,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A creating `open` through an absolute symbolic link can give `ESTALE`](creating-open-through-a-link-gives-estale.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
+| [After a chain is abandoned, each meta failover keeps more snapshots](failovers-pin-snapshots-after-a-loss.md) | other |
 | [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
 | [A container that has ended keeps the space of files that its read proxy had read](finished-container-keeps-deleted-files.md) | broken promise |
 | [Deleted files on a chain that is down hold up the freeing of all space](garbage-on-a-down-chain-holds-up-all-space.md) | broken promise |

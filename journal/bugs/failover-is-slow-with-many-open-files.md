@@ -3,6 +3,7 @@
 **Status:** open. **Kind:** broken promise. **Area:** hangs and stalls.
 
 **How it showed.** With 600,000 to a million open files, a failover stalled changes for 5 to 9 s, against a limit of 3 s. At 1,000 files on each of 3,000 hosts it would outlast the lease.
+With 3,000 real mounts, a few files each and one shared log, [five failovers](../time-at-full-size.md#meta) stalled calls for up to 5.8 s. The standby led after about a second, and the rest was not traced.
 
 **Found by.** A review of the system at its intended size.
 

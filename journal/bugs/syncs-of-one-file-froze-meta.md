@@ -16,7 +16,7 @@ A sync waits only for the leases that are older than itself, blocks no new one, 
 **Cost.** If a recall overtakes a slow grant of its lease, the sync waits for the repeat: up to 0.8 s in place of 50 ms.
 
 **Test.** `a_crowd_syncs_its_slices_of_one_file` and `a_sync_waits_for_earlier_range_leases_and_holds_up_no_later_one` in `crates/meta/src/volume/tests/crowds.rs`. The first counts 48 steps for each of 300, 3,000 and 12,500 clients.
-On 91 machines, 3,000 mounts then saved one file in 25.6 s, as long as they took for a file each, with no error and no expiry.
+On 91 machines, 3,000 mounts then saved one file [as quickly as a file each](../time-at-full-size.md#meta), with no error and no expiry.
 
 On four cores, 1,000 Python clients saved one file in 13 s with no error. In two runs beside compilers, sessions expired and slices were lost, although meta answered a bystander within 1.1 s.
 We traced the second. Fifty clients share a process and its four network threads, and each of those threads waited for a core for 16 of the 25 s. Only a mount raises their priority.

@@ -1,6 +1,7 @@
 """After a restore, a file that lacks its end does not pass for whole."""
 
 import os
+import shutil
 
 from harness import CHUNK, MIB, Lab, attempt, expect, in_thread, known_issue, read_file, write_file
 from harness.older_copies import is_io_error
@@ -60,6 +61,21 @@ def test_a_half_written_file_that_was_read_before_the_backup_does_not_sync_clean
     os.close(file)
     restore(lab)
     expect(is_io_error(outcome := attempt(sync, there, seconds=60)), f"a sync gives {outcome!r}")
+
+
+@known_issue("restored-half-file-passes-for-a-log")
+def test_a_half_written_file_is_not_published_with_its_directory(lab: Lab) -> None:
+    lab.up()
+    lab.path(0, "draft").mkdir()
+    os.write(file := os.open(lab.path(0, "draft/shard"), os.O_WRONLY | os.O_CREAT), b"a" * MIB)
+    os.fsync(file)
+    back_up(lab)
+    os.write(file, b"a" * 5 * MIB)
+    os.close(file)
+    restore(lab)
+    assert attempt(os.listdir, lab.path(1, "draft"), seconds=60) == ["shard"]
+    moved = attempt(shutil.move, lab.path(1, "draft"), lab.path(1, "final"), seconds=60)
+    expect(isinstance(moved, OSError), "the short shard is published")
 
 
 @known_issue("tools-outlast-a-restore")
