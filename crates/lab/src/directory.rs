@@ -136,13 +136,19 @@ impl Directory {
         self.root.join(format!("pid/{node}"))
     }
 
+    /// Call after [`Self::forget_process`].
     pub(crate) fn save_process(&self, node: Node, process: &Process) -> Result<()> {
         let running = Running { process: process.clone(), owner: self.identity()? };
         replace(&self.root.join(format!("run/{node}")), &serde_json::to_string(&running)?)?;
-        if self.serving_process(node).is_some() {
-            return Ok(());
+        // A mount may write its serving process's ID at any moment, and that one must stay.
+        let (path, draft) = (self.pid_file(node), self.root.join(format!("pid/.{node}")));
+        replace(&draft, &format!("{}\n", process.id))?;
+        let linked = fs::hard_link(&draft, &path);
+        fs::remove_file(&draft)?;
+        match linked {
+            Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => Ok(()),
+            linked => linked.with_context(|| format!("cannot write {}", path.display())),
         }
-        replace(&self.pid_file(node), &format!("{}\n", process.id))
     }
 
     pub(crate) fn forget_process(&self, node: Node) {
