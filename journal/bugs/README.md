@@ -742,6 +742,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A joiner that restarted forgot a block that it knew to be lost](joiner-forgot-a-lost-edge-block.md) | broken promise |
 | [A joiner gave up when a write met a slow background copy](joiner-gave-up-for-a-background-copy.md) | broken promise |
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |
+| [A lab could record a mount's supervisor as its serving process](lab-overwrote-a-mounts-process-id.md) | faulty test |
 | [The last drop of mapped pages made an upgrade stop all calls for a second](last-drop-stalls-an-upgrade.md) | broken promise |
 | [Leaders handed over for three of 3,240 users](leaders-handed-over-for-three-users.md) | broken promise |
 | [Another host's `ls -l` made a cut-off host's LMDB readers fail](listing-failed-a-cut-off-hosts-lmdb.md) | broken promise |

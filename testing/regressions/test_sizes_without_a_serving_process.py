@@ -18,6 +18,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     read_file,
     wait_until,
@@ -88,6 +89,7 @@ def test_no_call_takes_up_the_size_that_the_supervisor_has_inflated(
         expect(read_file(lab.path(1, name)) == contents, f"the {name} is misplaced")
 
 
+@known_issue("append-is-refused-after-crashes-in-a-partition", sometimes=True)
 def test_an_append_behind_another_call_gets_the_true_size_when_the_process_wakes(lab: Lab) -> None:
     """Each earlier call waits for meta with the inode lock, so the append is ahead of the supervisor."""
     earlier_calls: dict[str, Callable[[str], object]] = {
@@ -114,8 +116,9 @@ def test_an_append_behind_another_call_gets_the_true_size_when_the_process_wakes
     wait_until(lambda: min(map(remembered_size, logs.values())) >= INFLATED_SIZE, "the sizes are inflated")
     lab.signal(signal.SIGCONT, "mount-0")
     positions = {name: call.outcome(60) for name, call in appends.items()}
-    expect(set(positions.values()) == {3}, f"behind each earlier call, the position is {positions}")
+    assert all(it == 3 or isinstance(it, InterruptedError) for it in positions.values()), positions
     assert all(call.has_ended(30) for call in earlier)
+    expect(set(positions.values()) == {3}, f"behind each earlier call, the position is {positions}")
 
 
 @pytest.mark.parametrize("event", ["nothing", "remount", "new supervisor"])
