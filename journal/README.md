@@ -40,7 +40,7 @@ that earlier entries use. These recur everywhere:
 | [The main job from the drives](from-the-drives.md) | Read and training throughput when the data does not fit in the caches |
 | [240 servers and 3,000 clients](scale.md) | What broke on the way to the target size, and the throughput there |
 | [Where the time goes](where-the-time-goes.md) | Each phase of the main job on separate machines, beside its limit, with its tail and what it waited for |
-| [The time at full size](time-at-full-size.md) | The same for 0.4.0 with 3,000 mounts, and what breaks first |
+| [The time at full size](time-at-full-size.md) | The same with 3,000 mounts, for 0.4.0 and 0.5.0, and what breaks first |
 | [A checkpoint's tail](checkpoint-tail.md) | What the last of 3,000 ranks wait for, and when a second copy helps |
 | [Uncapped links](uncapped-links.md) | Reads and checkpoints on separate machines, compared with plain TCP |
 

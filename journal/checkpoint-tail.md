@@ -2,6 +2,7 @@
 
 **Summary.** With 3,000 hosts, the last ranks of a checkpoint waited for the few slowest machines, while second copies and demotions added a third to everyone's load.
 The manager now compares the servers' queues. Hosts send no second copy while most servers have one, and then send one for each chunk that is left at an overloaded server.
+A checkpoint now takes [half as long as in 0.4.0](time-at-full-size.md#in-050), together with the other changes since.
 
 ## The question
 
@@ -11,7 +12,7 @@ One machine cannot say: there all servers share one memory bus, no packet is los
 
 ## The trace
 
-A trial build of `59ebed6e` noted each step of each chunk's write, on the host and on all three members, and had switches that could be changed between checkpoints.
+A trial build of `59ebed6e`, commit `e8b5ba45`, noted each step of each chunk's write, on the host and on all three members, and had switches that could be changed between checkpoints.
 These are mean seconds in one checkpoint of 4 MiB for each rank, which took 19.1 s.
 
 | Step | All chunks | The last 5% |

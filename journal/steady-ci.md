@@ -164,3 +164,14 @@ It took 2,193 s: 3,108 jobs passed, and 7 failed.
 | `test_drops_that_wait_for_the_cluster_use_no_processor` | Fewer than 32 drops were waiting, in 7 of 45 runs beside busy loops. They did not wait for the cluster at all: each write-back was answered after an attempt to keep its pages, of 2 s at most. On a busy machine the first drops ended before the pool had grown for the last. An early write-back was a wrong guess | A stalled read fills the kernel's queue, so all 32 wait until the cut ends |
 
 Three of the seven were tests that one change had outdated, in suites that had not been run with it.
+
+## The first full run of the work on speed
+
+`f9f41cf6` had 3,219 passes and 4 failures.
+
+- Two were caused by that day's fixes: [the package's `open`](bugs/package-opened-an-unreadable-file.md), and [an `msync` after another mapper's death](bugs/directory-rename-ignores-losses.md). The product was changed, and not the tests.
+- One was [a race in the lab](bugs/lab-overwrote-a-mounts-process-id.md).
+- One is [an older refusal of an append](bugs/append-is-refused-after-crashes-in-a-partition.md), whose test is now expected to fail sometimes.
+
+**The random fault test has a false alarm that is not mended.** On an overloaded debug build, a reader listed a snapshot's directory, and the snapshot was then deleted and taken again under the same name.
+The reader's `open` of a listed file rightly gave `ENOENT`, which the check reports. It should judge that answer against the new snapshot's contents.

@@ -1,6 +1,6 @@
 # Where the time goes with 3,000 mounts and 240 servers
 
-Release 0.4.0 (d3893ef7), measured before any work on its speed. Each figure is from one run.
+The first tables are of release 0.4.0 (d3893ef7), before any work on its speed. [The later ones](#in-050) are of 0.5.0. Each figure is from one run.
 
 ## The question
 
@@ -54,4 +54,53 @@ With everything together, on slower machines, eight steps of 10 s took 85.5 s, b
 - **Meta's one lock breaks first.** A checkpoint in one file stopped the volume for 70 and 110 s, one failed write to a shared log for 44 and 76 s, and a killed leader for 22 s. Meta then expired up to 1,667 healthy hosts.
 - Chains and the manager held when a machine of ten servers lost power, was partitioned or was replaced, when the leading manager lost power, and when 300 hosts died. No synced byte was lost, and no read was stale.
 
-The table must be made again now that meta's loops have changed, and with the largest checkpoint that fits: 4 MiB for each rank favours the fixed costs.
+## In 0.5.0
+
+The same rig, with [`testing/measure/full-size`](../testing/measure/README.md#on-separate-machines). The builds took turns on one set of machines, each on a new cluster: `f9f41cf6`, then 0.4.0, three times.
+Each turn saved 4 MiB for each rank, ran plain TCP, saved again, and then saved with faults: one drive in fifty at 10 MiB/s, and a server killed during the save. Every byte was restored and checked, with no error and no expiry.
+
+| Seconds to the last rank | 0.4.0 | 0.5.0 |
+|---|---|---|
+| The cluster's first checkpoint | 29.4, 41.0, 30.5 | 16.6, 15.0, 15.6 |
+| Plain TCP | 8.2, 11.1, 21.0 | 7.0, 13.4, 10.1 |
+| The next checkpoint | 23.5, 26.2, 16.8 | 12.7, 10.7, 12.9 |
+| That over plain TCP. The target is 1.25 | 2.9, 2.4, 0.8 | 1.8, 0.8, 1.3 |
+| With the faults | 15.0, 14.2, 22.2 | 11.1, 13.5, 15.5 |
+| That over plain TCP. The target is 1.5 | 1.8, 1.3, 1.1 | 1.6, 1.0, 1.5 |
+| Parts demoted in the whole turn | 197, 260, 141 | 99, 53, 80 |
+
+Plain TCP's own tail varies threefold, so the ratios are noisy. The medians are 12.7 s and 10.6 s, or 1.2 times. Its median rank is steady at 4.1 s, and ours takes 1.8 times as long.
+A drive here needs only about 1 MiB/s, so the slow ones hardly matter. The third checkpoint of a turn also finds lanes open and memory touched, which is probably why the faults seem to cost nothing.
+
+This is the second turn of 0.5.0. The machines' shares are medians, up to the 90%.
+
+| Phase | Half | 90% | Last | Storage machines: computing, on disk, stolen | Each one's MiB/s, in and out | One call: typical, and the slowest 1% |
+|---|--:|--:|--:|---|---|---|
+| Plain TCP | 4.2 | 8.9 | 13.4 | 36%, 1%, 6% | 163, 114 | |
+| The save | 6.7 | 9.0 | 10.7 | 65%, 3%, 6% | 216, 154 | `makedirs` 0.67, 0.92. Create 0.35, 0.65. `fsync` 5.3, 8.6. `rename` 0.17, 0.42 |
+| The restore | 1.1 | 1.7 | 5.6 | 62%, 2%, 6% | 23, 299 | `open` 0.39, 0.58. `read` 0.65, 3.3 |
+| Deleting | 0.49 | 0.56 | 0.60 | | | `unlink` 0.49, 0.56 |
+
+Hosts' machines computed for 27% of the save, meta's for 21% and the manager's for 30%. [The last ranks](checkpoint-tail.md) are those whose chunks were sent again from an overloaded server.
+
+**What stands in the way.** A second goes to meta before the first byte. The storage machines then receive more each second than they do for plain TCP, and compute for two thirds of the time, much of it in their tunnels.
+About a third of the chunks are sent twice, because a chunk that is moved is not withdrawn from its first chain. Withdrawing it is the next step.
+
+With 16 MiB for each rank, `59ebed6e` took 86 s, and a trial build of the new design 56 s on other machines. Plain TCP had 90% of its ranks done in 43 s, and the last in 119. Those are single runs, and no larger checkpoint was completed.
+
+### Meta
+
+`adcd8728`, unless noted, on another set of machines. No call failed, and no session expired.
+
+| Case | Result | Target |
+|---|---|---|
+| Slices of one file | 11.0 and 11.5 s. With `O_RDWR` and a preset size, 10.2 and 10.6. A file each took 12.5 and 10.0 | 1.25 times a file each |
+| A bystander's `open` meanwhile | 1% took 0.2 to 0.4 s, and the longest 0.7 to 1.4 | 1 s |
+| One log beside a checkpoint and saturating reads (`59ebed6e`, one run) | No append took over 1.1 s. Its chain was not made to stall | Only that log waits |
+| The leader is killed (`59ebed6e`, one run) | Appends waited 2.6 s | 3 s |
+| It is killed twice and frozen twice in 75 s | Calls waited up to 5.8 s | 3 s |
+| All create one name | 0.2 to 1.2 s | 1 s |
+| All append to one log | 19,800 a second | |
+| The same, while 500 tail it | 5,900 a second. A read's oldest record was 1.0 s old, and 2.1 s in 1% of them | 20,000, and 1 s |
+
+Not run at this size: a leader that is cut off, millions of open files, a dead appender, a crowd's listings and locks, snapshots, an upgrade and Python clients.
