@@ -47,11 +47,12 @@ def run_stage(options: argparse.Namespace, name: str, tasks: list[Task]) -> dict
     mounts, results = options.mount, barrier.FORK.Queue()
     records: dict[str, list[dict[str, Any]]] = {}
     processes = []
-    for index, task in enumerate(tasks):
-        unique = f"{name}-{index}"
+    # All must outlive the ranks. One that is collected gives its shared memory to the next.
+    server, names = (options.barrier, options.port), [f"{name}-{index}" for index in range(len(tasks))]
+    meetings = [barrier.Barrier(server, unique, len(mounts)) for unique in names]
+    for task, unique, meeting in zip(tasks, names, meetings, strict=True):
         label = f"{unique} {task.name} { {key: it for key, it in task.settings.items() if key != 'servers'} }"
         records[label] = []
-        meeting = barrier.Barrier((options.barrier, options.port), unique, len(mounts))
         for local, mount in enumerate(mounts):
             # Neighbouring ranks are on different machines, so that no restore reads its own machine's file.
             number, count = local * options.machines + options.machine, len(mounts) * options.machines
