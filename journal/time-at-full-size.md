@@ -86,7 +86,11 @@ Hosts' machines computed for 27% of the save, meta's for 21% and the manager's f
 **What stands in the way.** A second goes to meta before the first byte. The storage machines then receive more each second than they do for plain TCP, and compute for two thirds of the time, much of it in their tunnels.
 About a third of the chunks are sent twice, because a chunk that is moved is not withdrawn from its first chain. Withdrawing it is the next step.
 
-With 16 MiB for each rank, `59ebed6e` took 86 s, and a trial build of the new design 56 s on other machines. Plain TCP had 90% of its ranks done in 43 s, and the last in 119. Those are single runs, and no larger checkpoint was completed.
+With 16 MiB for each rank, `59ebed6e` took 86 s, and a trial build of the new design 56 s on other machines. Plain TCP had 90% of its ranks done in 43 s, and the last in 119. Those are single runs.
+With 24 MiB for each rank, 70 GiB in all, `f9f41cf6` had half of its ranks done in 51 s, 90% in 72 and the last in 99. That is one run, with no plain TCP beside it. One hosts' machine had 65% of its time stolen, and meta expired at least 15 sessions. No rank reported a failure.
+
+**Busy accelerators.** In one run of `f9f41cf6`, steps that compute for 5 s ran beside a checkpoint of 16.8 s and 44,243 appends. They took 7.4, 12.0, 10.3 and 7.7 s, so the accelerators were busy for 54% of the time. The target is 90%.
+In each step 90% of the ranks were on time, and the last ones were not traced. Plain TCP needed 5.2 s for its last rank of such a step, so the pace was at the rig's limit, where the target asks for 80% of it.
 
 ### Meta
 
