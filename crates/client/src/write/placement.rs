@@ -130,10 +130,13 @@ impl Round<'_> {
                 || !was_avoided && self.io.chunks.is_avoided(chain) && !self.io.chunks.links_are_full();
             let is_late = || match self.is_cluster_nearly_full() {
                 true => self.is_silent(chain, began, SILENCE_AFTER_WHEN_FULL),
+                false if catena_types::trial::on("nohedge") => false,
+                false if catena_types::trial::value("hedgeafter").is_some() => Moment::now() - began > Duration::from_millis(catena_types::trial::value("hedgeafter").unwrap_or(0)),
                 false => became_unhealthy() || self.lags(chain, began),
             };
             let while_waiting = || {
                 if !has_hedged.get() && !self.is_over() && is_late() {
+                    catena_types::t!(self.new.chunk, chain, "c-hedge {}", if became_unhealthy() { "avoided" } else if self.is_silent(chain, began, SILENCE_AFTER) { "silent" } else { "lag" });
                     has_hedged.set(self.hedge(scope, rank + 1));
                 }
                 self.is_over()

@@ -180,7 +180,9 @@ impl Planner {
     /// Takes every suspicion one step further.
     pub(super) fn evaluate_suspects(&mut self) {
         self.forget_old_suspicions();
-        self.notice_symptoms();
+        if !catena_types::trial::on("notrials") {
+            self.notice_symptoms();
+        }
         for part in Vec::from_iter(self.suspects.open.keys().copied()) {
             let mut suspect = self.suspects.open.remove(&part).expect("it was just listed");
             self.try_suspect(part, &mut suspect);
@@ -274,6 +276,9 @@ impl Planner {
     }
 
     fn pass_verdict(&mut self, part: Part, suspect: &mut Suspect, verdict: Verdict) {
+        if catena_types::trial::on("nodemote") {
+            return;
+        }
         if suspect.verdict.replace(verdict).is_none() {
             (suspect.excluded_at, suspect.has_lasted, suspect.good_trials) = (self.now, true, 0);
             tracing::warn!(part = self.name(part), reason = suspect.finding, "a faulty part is demoted");
