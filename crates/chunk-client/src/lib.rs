@@ -262,6 +262,21 @@ impl ChunkClient {
         self.0.liveness.probes_are_slow(Instant::now())
     }
 
+    /// Whether the manager has found a queue of large writes at most servers.
+    pub fn is_saturated(&self) -> bool {
+        self.0.table.view().is_saturated()
+    }
+
+    /// As [`Self::is_saturated`], but also true until the manager can have noticed a burst that began `waited` ago.
+    pub fn may_be_saturated(&self, waited: Duration) -> bool {
+        self.0.table.view().may_be_saturated(waited)
+    }
+
+    /// Whether one of the chain's servers has a much longer queue than most, and some healthy chain has no such server.
+    pub fn has_less_loaded_alternative(&self, chain: ChainId) -> bool {
+        placement::has_less_loaded_alternative(&self.0, chain)
+    }
+
     /// Whether the manager advises against one of the chain's targets. That advice rests on the drives' own reports,
     /// not on this client's measurements.
     pub fn is_avoided(&self, chain: ChainId) -> bool {

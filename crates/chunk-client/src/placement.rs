@@ -52,6 +52,19 @@ pub fn has_better_alternative(shared: &Shared, id: ChainId) -> bool {
     best.is_some_and(|best| rate(id).is_none_or(|own| best < own))
 }
 
+pub fn has_less_loaded_alternative(shared: &Shared, id: ChainId) -> bool {
+    let is_overloaded = |id| shared.table.chain(id).is_some_and(|chain| is_overloaded(shared, &chain));
+    is_overloaded(id)
+        && choose(shared, 1, &[id])
+            .pop()
+            .is_some_and(|other| !is_overloaded(other) && looks_healthy(shared, other))
+}
+
+fn is_overloaded(shared: &Shared, chain: &Chain) -> bool {
+    let view = shared.table.view();
+    chain.write_path().any(|member| view.is_overloaded(member.address))
+}
+
 /// Whether some chain that may have room takes no write from this client for now.
 pub fn has_chain_out_of_reach(shared: &Shared) -> bool {
     let (total, now) = (shared.table.view().chain_count(), Instant::now());
@@ -70,7 +83,9 @@ pub fn choose(shared: &Shared, count: usize, excluded: &[ChainId]) -> Vec<ChainI
         rated = rate_sample(shared, usize::MAX, excluded);
     }
     let best = rated.iter().map(|(rating, _)| *rating).min();
-    let candidates: Vec<_> = rated.into_iter().filter(|it| Some(it.0) == best).map(|it| it.1).collect();
+    let candidates = rated.into_iter().filter(|it| Some(it.0) == best).map(|it| it.1);
+    let (overloaded, mut candidates): (Vec<_>, Vec<_>) = candidates.partition(|it| is_overloaded(shared, it));
+    candidates.extend(overloaded.into_iter().take(count.saturating_sub(candidates.len())));
 
     let excluded = excluded.iter().filter_map(|&id| shared.table.chain(id));
     let excluded = Vec::from_iter(excluded.flat_map(|chain| Vec::from_iter(chain.write_path())));
@@ -86,11 +101,11 @@ pub fn choose(shared: &Shared, count: usize, excluded: &[ChainId]) -> Vec<ChainI
     spread(candidates, loads, count)
 }
 
-/// If a server of chain `id` has fallen behind, a healthy chain whose servers have not.
+/// If a server of chain `id` has fallen behind with this client's writes or with everyone's, a healthy chain whose servers have not.
 pub fn around_backlog(shared: &Shared, id: ChainId) -> Option<ChainId> {
     let is_behind = |chain: &Chain| {
-        let backlog = shared.backlog.lock();
-        chain.write_path().any(|member| backlog.is_behind(member.address))
+        is_overloaded(shared, chain)
+            || chain.write_path().any(|member| shared.backlog.lock().is_behind(member.address))
     };
     shared.table.chain(id).filter(|chain| is_behind(chain))?;
     let mut rated = rate_sample(shared, QUICK_SAMPLE, &[]);

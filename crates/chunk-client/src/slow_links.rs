@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 
 /// How long the network must have held a transfer up before it is hedged.
 pub const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// The same for a write, while large writes queue at most servers. Thousands of hosts are then held up at once.
+pub const HEDGE_WHEN_SATURATED_AFTER: Duration = Duration::from_secs(5);
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PAUSE: Duration = Duration::from_secs(32);
 const SLOWNESS: u32 = 4;

@@ -8,6 +8,7 @@
 //! not wait for them: the manager is asked for that one chain, and answers when it changes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use catena_types::{Chain, ChainId, ChainVersion, FormatLevel, Moment, TargetId};
 use catena_wire::LeaderClient;
 use catena_wire::chain_table::{ChainTable, Row};
 use catena_wire::manager::{
-    self, CHAINS_WAIT, MAX_CHAINS_ASKED, Manager, PackedChain, Request, Response, Space,
+    self, CHAINS_WAIT, LinkQueues, MAX_CHAINS_ASKED, Manager, PackedChain, Request, Response, Space,
 };
 use catena_wire::task::{self, sleep, timeout};
 use catena_wire::upgrade::{LevelFollower, Reporter};
@@ -34,6 +35,8 @@ const MIN_INTERVAL: Duration = Duration::from_millis(75);
 /// slow drive delays much of a checkpoint, so clients must learn of it soon. A large cluster has too many clients to
 /// answer that often.
 const REFRESH_INTERVAL_PER_CHAIN: Duration = Duration::from_micros(50);
+/// By then a burst of writes has made the servers' heartbeats slow, and the manager has heard of their queues.
+const QUEUES_SHOW_AFTER: Duration = Duration::from_millis(600);
 const FETCH_BACKOFF: Backoff = Backoff::new(MIN_INTERVAL, DEFAULT_INTERVAL);
 /// Enough that a newly stuck call never waits for requests that the manager is holding.
 const MAX_CHAIN_REQUESTS: usize = CHAINS_WAIT.as_millis().div_ceil(MIN_INTERVAL.as_millis()) as usize;
@@ -60,6 +63,7 @@ pub struct View {
     pub avoid: HashSet<TargetId>,
     pub slow: HashSet<TargetId>,
     pub full_chains: HashSet<ChainId>,
+    link_queues: LinkQueues,
     pub space: Space,
     pub chains_received: u64,
     revision: u64,
@@ -87,6 +91,21 @@ impl View {
     /// Whether several fetches in a row have gone unanswered.
     pub fn is_manager_away(&self) -> bool {
         self.fetched.is_none_or(|at| clock::since(at) >= 3 * DEFAULT_INTERVAL)
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.link_queues.is_saturated && !self.is_manager_away()
+    }
+
+    /// Whether a write that has `waited` so long may be part of a burst that saturates the cluster. That is assumed
+    /// until the manager's advice is new enough to show the burst.
+    pub fn may_be_saturated(&self, waited: Duration) -> bool {
+        let is_too_old = self.fetched.is_some_and(|at| clock::since(at) + QUEUES_SHOW_AFTER > waited);
+        (self.link_queues.is_saturated || is_too_old) && !self.is_manager_away()
+    }
+
+    pub fn is_overloaded(&self, server: SocketAddr) -> bool {
+        self.link_queues.overloaded.contains(&server) && !self.is_manager_away()
     }
 
     pub fn learned_at(&self, id: ChainId) -> Moment {
@@ -156,6 +175,7 @@ impl View {
         self.avoid = page.avoid.into_iter().collect();
         self.slow = page.slow.into_iter().collect();
         self.full_chains = page.full_chains.iter().copied().collect();
+        self.link_queues = page.link_queues;
         self.space = page.space;
         self.failure = None;
         Some(())

@@ -20,7 +20,7 @@ use crate::call::{Call, CallOutcome, route, wait_for_any};
 use crate::deadline::{Backoff, TICK};
 use crate::link_permits::{LinkPermit, Progress};
 use crate::liveness::LivenessState;
-use crate::slow_links::HEDGE_AFTER;
+use crate::slow_links::{HEDGE_AFTER, HEDGE_WHEN_SATURATED_AFTER};
 use crate::{Deadline, Error, Shared, doubts, relay};
 
 /// A head whose copy is damaged repairs it, which these retries (about two seconds) leave time for.
@@ -299,6 +299,8 @@ impl<'a> Writing<'a> {
             let held_up = first.as_mut().map_or(Duration::ZERO, |call| call.held_up_for(now));
             if held_up >= HEDGE_AFTER
                 && !is_hedged
+                && (held_up >= HEDGE_WHEN_SATURATED_AFTER
+                    || !shared.table.view().may_be_saturated(now - began))
                 && let Some(other) = self.other_member(chain, entry, now)
                 && shared.slow_links.lock().spend_hedge(entry.address, now)
             {

@@ -199,6 +199,7 @@ pub fn receive(
     mut before_each_read: impl FnMut(&Filling),
 ) -> io::Result<Result<Payload, BadChecksum>> {
     let _bulk = catena_wire::Bulk::for_bytes(length as usize);
+    let _queued = congestion.queue.join(length as usize);
     Payload::receive(chunk, offset, Filling::new(length as usize, permits), checks, |buffer| {
         before_each_read(buffer);
         let began = Instant::now();

@@ -4,12 +4,13 @@
 //! too, the link stays full and nothing arrives. So the timeouts that guard against a frozen peer grow with the latency
 //! of this server's own heartbeats.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catena_types::heartbeat::QUICK_HEARTBEAT;
 use parking_lot::Mutex;
 
 use crate::link_permits::LinkPermits;
+use crate::link_queue::LinkQueue;
 
 /// The delay is a moving average: each heartbeat has a weight of 1/`RISE` if it is slower, and 1/`FALL` if it is
 /// quicker. It falls slowly, because a link that drops packets makes only a few heartbeats late.
@@ -24,12 +25,13 @@ pub struct Congestion {
     delay: Mutex<Duration>,
     pub inbound: LinkPermits,
     pub outbound: LinkPermits,
+    pub queue: LinkQueue,
 }
 
 impl Congestion {
     pub fn new(large_writes_at_once: usize) -> Self {
         let [inbound, outbound] = [large_writes_at_once; 2].map(LinkPermits::new);
-        Self { delay: Mutex::default(), inbound, outbound }
+        Self { delay: Mutex::default(), inbound, outbound, queue: LinkQueue::default() }
     }
 
     pub fn record_heartbeat(&self, took: Duration) {
@@ -44,6 +46,11 @@ impl Congestion {
 
     pub fn is_link_full(&self) -> bool {
         self.delay() > QUICK_HEARTBEAT
+    }
+
+    /// While the link has room, a late write is its sender's trouble.
+    pub fn queued_writes(&self) -> u32 {
+        if self.is_link_full() { self.queue.length(Instant::now()) } else { 0 }
     }
 
     pub fn scale_timeout(&self, timeout: Duration) -> Duration {

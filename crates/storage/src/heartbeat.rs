@@ -172,6 +172,7 @@ impl<'a> HeartbeatState<'a> {
             moved_bytes: lane_bytes_moved(),
             late: server.peers.late(),
             segments: server.peers.retransmissions.report(asked),
+            queued_writes: server.congestion.queued_writes(),
         };
         heartbeat.probes = probes.report();
         let request = Request::Heartbeat(heartbeat.clone());

@@ -18,6 +18,7 @@ mod budget;
 mod congestion;
 mod heartbeat;
 mod link_permits;
+mod link_queue;
 mod metrics;
 mod promises;
 mod replica;

@@ -16,7 +16,7 @@ use parking_lot::{FairMutex, Mutex};
 use crate::congestion::Congestion;
 use crate::replica::peer_data::Origin;
 
-const MIN_LARGE_BYTES: usize = 1 << 20;
+pub const MIN_LARGE_BYTES: usize = 1 << 20;
 /// For so long after a batch of appends has passed, large writes go one at a time.
 const BATCH_REMEMBERED_FOR: Duration = Duration::from_secs(5);
 /// While large writes take less than this, a batch of appends beside them is quick too.

@@ -23,6 +23,8 @@ use crate::{
 pub const MAX_NAME_BYTES: usize = 255;
 /// Heartbeats that take longer than this are queueing, or being lost and sent again.
 pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(30);
+/// A large write counts as queued once it has been this long at a server's link.
+pub const QUEUED_AFTER: Duration = Duration::from_millis(250);
 /// How much data one [`Probe`] moves.
 pub const PROBE_BYTES: u32 = CHUNK_BYTES;
 /// A drive or a link that cannot finish a probe in this time is stalled. A network probe then ends.
@@ -72,6 +74,9 @@ pub struct NetworkReport {
     pub late: Vec<SocketAddr>,
     /// What it has sent in the last two seconds to the servers that it dealt with most recently, probes included.
     pub segments: Vec<(SocketAddr, Segments)>,
+    /// The large writes that have waited for its link for [`QUEUED_AFTER`]. Zero unless its heartbeats are slow too.
+    #[serde(default)]
+    pub queued_writes: u32,
 }
 
 /// A count of TCP segments that carry data, from which the packet loss on their way can be told.

@@ -296,6 +296,18 @@ pub struct Table {
     pub numbered: Option<Box<NumberedChains>>,
     /// Only with `numbered`, and only for a caller of protocol version 11 or later.
     pub numbered_advice: Option<Box<NumberedAdvice>>,
+    /// Where large writes queue.
+    #[serde(default)]
+    pub link_queues: LinkQueues,
+}
+
+/// How the queues of large writes compare among the storage servers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkQueues {
+    /// Most servers have a queue, so a second copy of a late write would only lengthen it.
+    pub is_saturated: bool,
+    /// The servers whose queues are much longer than the median.
+    pub overloaded: Vec<SocketAddr>,
 }
 
 /// The part of a [`Table`]'s advice that is in the compact form.
@@ -314,6 +326,7 @@ impl Table {
         let numbered =
             numbered.chain(self.numbered_advice.iter().map(|it| it.avoid.bytes() + it.slow.bytes()));
         let advice = size_of_val(&*self.avoid) + size_of_val(&*self.slow) + size_of_val(&*self.full_chains);
+        let advice = advice + size_of_val(&*self.link_queues.overloaded);
         self.chains.iter().map(PackedChain::bytes).chain(numbered).sum::<usize>() + advice
     }
 }

@@ -33,6 +33,8 @@ pub enum Exemption {
     None,
     /// The chain looks healthy, so the delay may be random.
     Chance,
+    /// The same, and thousands of hosts may have begun to write with this one. Only its peers can show it to be late.
+    Burst,
     /// The servers' links are saturated. Thousands of hosts may each be waiting for their only write, and second copies
     /// would delay them all.
     FullLinks,
@@ -63,7 +65,7 @@ impl Hedging {
         // The first writes of a burst to finish are its quickest, so they do not show the median yet.
         let lag = match peers.get(peers.len().max(self.under_way.min(PEERS_KEPT)) / 2) {
             Some(&median) if peers.len() >= PEERS_NEEDED => median * LAG_FACTOR + LAG_SLACK,
-            _ if exemption == Exemption::FullLinks => return false,
+            _ if matches!(exemption, Exemption::Burst | Exemption::FullLinks) => return false,
             // Writes to several healthy chains that are all late are waiting for this host's own link.
             _ if exemption == Exemption::Chance && peers.is_empty() && self.under_way >= PEERS_NEEDED => {
                 return false;

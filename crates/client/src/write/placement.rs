@@ -130,7 +130,9 @@ impl Round<'_> {
                 || !was_avoided && self.io.chunks.is_avoided(chain) && !self.io.chunks.links_are_full();
             let is_late = || match self.is_cluster_nearly_full() {
                 true => self.is_silent(chain, began, SILENCE_AFTER_WHEN_FULL),
-                false => became_unhealthy() || self.lags(chain, began),
+                false => {
+                    became_unhealthy() || self.is_queued_needlessly(chain, began) || self.lags(chain, began)
+                }
             };
             let while_waiting = || {
                 if !has_hedged.get() && !self.is_over() && is_late() {
@@ -168,18 +170,30 @@ impl Round<'_> {
         Moment::now() - began >= after && self.io.chunks.has_gone_silent(chain)
     }
 
+    /// At the end of a burst, the slowest servers still have queues while the others are idle.
+    fn is_queued_needlessly(&self, chain: ChainId, began: Moment) -> bool {
+        !self.io.chunks.may_be_saturated(Moment::now() - began)
+            && self.io.chunks.has_less_loaded_alternative(chain)
+    }
+
     fn lags(&self, chain: ChainId, began: Moment) -> bool {
+        let (chunks, now) = (&self.io.chunks, Moment::now());
+        // Every chain is late then, and pings get lost. The manager still evicts a server that has stopped.
+        if chunks.is_saturated() {
+            return false;
+        }
         // With deep queues the other writes are slow too, so the manager would evict a dead server before this write
         // counted as late.
         if self.is_silent(chain, began, SILENCE_AFTER) {
             return true;
         }
-        let exemption = match &self.io.chunks {
+        let exemption = match chunks {
             chunks if chunks.links_are_full() => Exemption::FullLinks,
-            chunks if chunks.looks_healthy(chain) => Exemption::Chance,
-            _ => Exemption::None,
+            chunks if !chunks.looks_healthy(chain) => Exemption::None,
+            chunks if chunks.may_be_saturated(now - began) => Exemption::Burst,
+            _ => Exemption::Chance,
         };
-        self.hedging.lock().should_hedge(self.new.payload.bytes().len(), began, Moment::now(), exemption)
+        self.hedging.lock().should_hedge(self.new.payload.bytes().len(), began, now, exemption)
     }
 
     /// Returns whether another copy is now on its way.

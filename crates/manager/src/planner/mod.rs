@@ -80,6 +80,7 @@ mod invariants;
 mod joins;
 mod leases;
 mod lineage;
+mod link_queues;
 mod lost_blocks;
 mod membership;
 mod placement;

@@ -7,8 +7,8 @@ use catena_types::heartbeat::BayInfo;
 use catena_types::sabotage::Bug;
 use catena_types::{Chain, ChainId, Moment, TargetId};
 use catena_wire::manager::{
-    Activity, ActivityKind, ChainHealth, PackedChain, ServerStatus, Space, Status, Table, TargetState,
-    TargetStatus, UnavailableChain, UnprovenChain,
+    Activity, ActivityKind, ChainHealth, LinkQueues, PackedChain, ServerStatus, Space, Status, Table,
+    TargetState, TargetStatus, UnavailableChain, UnprovenChain,
 };
 
 use super::Planner;
@@ -21,6 +21,7 @@ pub(super) struct Overview {
     avoid: Vec<TargetId>,
     slow: Vec<TargetId>,
     full_chains: Box<[ChainId]>,
+    link_queues: LinkQueues,
     space: Space,
     /// The most chains that each kind of work has had left since it began.
     peaks: BTreeMap<ActivityKind, u32>,
@@ -52,6 +53,7 @@ impl Planner {
             slow: self.overview.slow.clone(),
             space: self.overview.space,
             full_chains: self.overview.full_chains.clone(),
+            link_queues: self.overview.link_queues.clone(),
         }
     }
 
@@ -117,6 +119,8 @@ impl Planner {
             !self.fleet.is_presumed_up(target) || lacks_room(target) || self.suspects.avoids(target)
         });
         self.overview.avoid = avoid.map(|target| target.record.id).collect();
+        let queues = self.living_servers().map(|server| (server.link.queued_writes, server.record.address));
+        self.overview.link_queues = super::link_queues::compare(queues.collect());
         self.overview.space = self.space();
         let is_full = |&id: &ChainId| {
             let mut copies = self.table[id].record.compared().map(|target| &self.fleet.targets[&target]);

@@ -95,11 +95,10 @@ impl Forward {
         let _bulk = catena_wire::Bulk::for_bytes(self.payload.bytes().len());
         let (handle, version) = (&self.send_guard.handle, self.peer_data.envelope.version);
         let headers = |lane: &mut Lane| self.queue_headers(lane);
-        let permit = self
-            .peers()
-            .congestion
-            .outbound
-            .take(|| self.needs_permit() && handle.chain().version == version);
+        let congestion = &self.peers().congestion;
+        let queued = congestion.queue.join(self.payload.bytes().len());
+        let permit = congestion.outbound.take(|| self.needs_permit() && handle.chain().version == version);
+        drop(queued);
         let ack = handle.exchange(self.to, version, headers, &self.payload, permit);
         self.end(ack)
     }

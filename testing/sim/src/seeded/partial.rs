@@ -180,6 +180,7 @@ pub(super) fn network_report(world: &World, server: usize, moved_bytes: u64) -> 
     };
     let neighbours = (0..world.scenario.servers).filter(|&neighbour| neighbour != server);
     NetworkReport {
+        queued_writes: 0,
         moved_bytes: moved_bytes + more_bytes,
         late: Vec::new(),
         segments: neighbours.map(segments_to).collect(),

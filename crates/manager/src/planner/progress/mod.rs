@@ -42,6 +42,12 @@ use super::record::{Membership, ServerId};
 const VERDICT_AFTER: Duration = Duration::from_secs(2);
 /// How long a link must be stalled, while others have room, before the limit on exclusions is raised for it.
 const BEYOND_DOUBT_AFTER: Duration = Duration::from_secs(10);
+/// A burst of writes makes healthy links and paths fail their trials, and each verdict restarts the writes of their chains.
+/// So while congestion is widespread, only this many are excluded before they have failed for [`BEYOND_DOUBT_AFTER`].
+const MAX_CONGESTED_LINKS_EXCLUDED: usize = 2;
+const MAX_CONGESTED_PATHS_EXCLUDED: usize = 8;
+/// Congestion is widespread once more than one server in this many has it, and for so long afterwards.
+const WIDESPREAD_CONGESTION: (usize, Duration) = (16, Duration::from_secs(3));
 const MIN_EXCLUSION: Duration = Duration::from_secs(4);
 /// A dead server usually restarts with its data, so its chains wait minutes for it. A faulty part seldom
 /// recovers.
@@ -98,6 +104,7 @@ pub(super) struct Suspects {
     /// Those of them that are suspected for it at the moment, and since when they have been without a break.
     lossy: BTreeMap<Part, (Loss, Moment)>,
     last_probe: u64,
+    congestion_is_widespread_until: Moment,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -180,6 +187,7 @@ impl Planner {
     /// Takes every suspicion one step further.
     pub(super) fn evaluate_suspects(&mut self) {
         self.forget_old_suspicions();
+        self.notice_widespread_congestion();
         self.notice_symptoms();
         for part in Vec::from_iter(self.suspects.open.keys().copied()) {
             let mut suspect = self.suspects.open.remove(&part).expect("it was just listed");
@@ -193,6 +201,26 @@ impl Planner {
                 self.suspects.open.insert(part, suspect);
             }
         }
+    }
+
+    fn notice_widespread_congestion(&mut self) {
+        let (one_in, remembered_for) = WIDESPREAD_CONGESTION;
+        let congested = self.living_servers().filter(|server| self.is_congested(server.record.id)).count();
+        if congested > self.fleet.servers.len() / one_in {
+            self.suspects.congestion_is_widespread_until = self.now + remembered_for;
+        }
+    }
+
+    /// Whether a verdict on a network part must wait, since the load may be all that is wrong with it.
+    fn may_be_overloaded(&self, part: Part, suspect: &Suspect, verdict: Verdict) -> bool {
+        let limit = match part {
+            Part::Drive(_) => return false,
+            Part::Link(_) => MAX_CONGESTED_LINKS_EXCLUDED,
+            Part::Path(..) => MAX_CONGESTED_PATHS_EXCLUDED,
+        };
+        self.now < self.suspects.congestion_is_widespread_until
+            && self.now - suspect.since < BEYOND_DOUBT_AFTER
+            && self.count_like(part, |other| other.verdict >= Some(verdict)) >= limit
     }
 
     /// A restart explains why a server's heartbeats were late. A path to a dead server cannot be tried, and
@@ -268,6 +296,7 @@ impl Planner {
         if failure.may_exclude
             && Some(verdict) > suspect.verdict
             && self.may_exclude_another(part, verdict, is_beyond_doubt)
+            && !self.may_be_overloaded(part, suspect, verdict)
         {
             self.pass_verdict(part, suspect, verdict);
         }

@@ -79,7 +79,10 @@ impl Planner {
                 && !self.is_congested(reported);
             let mut suspect = std::mem::take(self.suspects.suspect(path, now));
             suspect.blamed_end.get_or_insert(silence.suspect);
-            if is_proven && suspect.verdict.is_none() {
+            if is_proven
+                && suspect.verdict.is_none()
+                && !self.may_be_overloaded(path, &suspect, Verdict::Stalled)
+            {
                 suspect.finding = Some("no message gets through".into());
                 self.pass_verdict(path, &mut suspect, Verdict::Stalled);
             }

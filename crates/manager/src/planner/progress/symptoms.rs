@@ -59,6 +59,7 @@ pub(in crate::planner) struct WriteLag {
 #[derive(Clone, Debug, Default)]
 pub(in crate::planner) struct LinkReport {
     pub(super) moved_bytes: u64,
+    pub queued_writes: u32,
     late: Vec<SocketAddr>,
     segments: Vec<(SocketAddr, Segments)>,
 }
@@ -66,6 +67,7 @@ pub(in crate::planner) struct LinkReport {
 impl LinkReport {
     pub fn absorb(&mut self, report: &NetworkReport) {
         self.moved_bytes = report.moved_bytes;
+        self.queued_writes = report.queued_writes;
         self.late.clone_from(&report.late);
         self.segments.clone_from(&report.segments);
     }
@@ -135,7 +137,7 @@ impl Planner {
         self.fleet.targets.values().filter(|target| self.fleet.is_up(target) && !self.suspects.avoids(target))
     }
 
-    fn living_servers(&self) -> impl Iterator<Item = &Server> {
+    pub(in crate::planner) fn living_servers(&self) -> impl Iterator<Item = &Server> {
         self.fleet.servers.values().filter(|server| server.has_reported && !server.dead)
     }
 
