@@ -100,7 +100,7 @@ impl View {
     /// Whether a write that has `waited` so long may be part of a burst that saturates the cluster. That is assumed
     /// until the manager's advice is new enough to show the burst.
     pub fn may_be_saturated(&self, waited: Duration) -> bool {
-        let is_too_old = self.fetched.is_some_and(|at| clock::since(at) + QUEUES_SHOW_AFTER > waited);
+        let is_too_old = self.fetched.is_some_and(|at| clock::since(at) + catena_types::trial::value("show").map_or(QUEUES_SHOW_AFTER, Duration::from_millis) > waited) && !catena_types::trial::on("noadvice");
         (self.link_queues.is_saturated || is_too_old) && !self.is_manager_away()
     }
 

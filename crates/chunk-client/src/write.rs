@@ -246,7 +246,15 @@ impl<'a> Writing<'a> {
         self.shared.load.lock().begin_write(&path);
         self.shared.backlog.lock().begin_write(&servers);
         let began = Instant::now();
+        catena_types::t!(write.chunk, chain.id, "c-send {} {}", payload.bytes().len(), Vec::from_iter(servers.iter().map(|it| it.to_string().replace("10.77.", ""))).join(","));
         let call_outcome = self.send_and_hedge(chain, head, entry, write);
+        catena_types::t!(write.chunk, chain.id, "c-end {}", match &call_outcome {
+            Ok(CallOutcome::Answered(Response::Written { .. })) => "ok".into(),
+            Ok(CallOutcome::Answered(other)) => format!("{other:?}").chars().take(22).collect(),
+            Ok(CallOutcome::Unanswered) => "unanswered".into(),
+            Ok(CallOutcome::Unsent) => "unsent".into(),
+            Err(_) => String::from("cancelled"),
+        });
         let (bytes, now) = (payload.bytes().len(), Instant::now());
         self.shared.backlog.lock().end_write(&servers);
         if bytes >= CHUNK_BYTES as usize / 2 {
@@ -293,17 +301,23 @@ impl<'a> Writing<'a> {
         }
         let (mut first, mut hedge, mut is_hedged) = (start(entry), None::<Call>, false);
         let (began, mut outcome) = (Instant::now(), CallOutcome::Unsent);
+        let mut is_open = false;
         loop {
+            if !is_open && first.as_ref().is_some_and(Call::has_begun) {
+                is_open = true;
+                catena_types::t!(write.chunk, chain.id, "c-open");
+            }
             let is_wanted = || self.is_still_head(head, began);
             let now = Instant::now();
             let held_up = first.as_mut().map_or(Duration::ZERO, |call| call.held_up_for(now));
-            if held_up >= HEDGE_AFTER
+            if held_up >= HEDGE_AFTER && !catena_types::trial::on("noentry")
                 && !is_hedged
                 && (held_up >= HEDGE_WHEN_SATURATED_AFTER
                     || !shared.table.view().may_be_saturated(now - began))
                 && let Some(other) = self.other_member(chain, entry, now)
                 && shared.slow_links.lock().spend_hedge(entry.address, now)
             {
+                catena_types::t!(write.chunk, chain.id, "c-other-entry");
                 (hedge, is_hedged) = (start(other), true);
             }
             let hedge_age = hedge.as_ref().map_or(Duration::ZERO, |call| call.age(now));

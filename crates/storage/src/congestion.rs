@@ -50,7 +50,7 @@ impl Congestion {
 
     /// While the link has room, a late write is its sender's trouble.
     pub fn queued_writes(&self) -> u32 {
-        if self.is_link_full() { self.queue.length(Instant::now()) } else { 0 }
+        if self.is_link_full() || catena_types::trial::on("anylink") { self.queue.length(Instant::now()) } else { 0 }
     }
 
     pub fn scale_timeout(&self, timeout: Duration) -> Duration {

@@ -45,7 +45,7 @@ pub struct LinkPermit<'a> {
 
 /// Whether such a write needs a permit now.
 pub fn needs_permit(bytes: usize, origin: Origin, congestion: &Congestion) -> bool {
-    bytes >= MIN_LARGE_BYTES && origin == Origin::Client && congestion.is_link_full()
+    bytes >= MIN_LARGE_BYTES && origin == Origin::Client && congestion.is_link_full() && !catena_types::trial::on("noperm")
 }
 
 impl LinkPermits {
@@ -83,7 +83,7 @@ impl LinkPermits {
     fn has_room(&self, current: &mut Vec<Weak<Instant>>) -> bool {
         current.retain(|began| began.upgrade().is_some_and(|began| began.elapsed() < MAX_PERMIT_TIME));
         let carries_appends = self.last_batch.lock().is_some_and(|at| at.elapsed() < BATCH_REMEMBERED_FOR);
-        let max_writes = if carries_appends { 1 } else { self.max_at_once };
+        let max_writes = if carries_appends { 1 } else { catena_types::trial::value("permits").map_or(self.max_at_once, |it| it as usize) };
         current.len() < max_writes || *self.average_hold.lock() < QUICK_TRANSFER
     }
 }

@@ -32,6 +32,7 @@ mod settling;
 mod staged_versions;
 mod stripe;
 mod time;
+pub mod trial;
 pub mod xxh3;
 
 pub use buffer::{Buffer, BufferSource};

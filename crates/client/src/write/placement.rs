@@ -136,6 +136,7 @@ impl Round<'_> {
             };
             let while_waiting = || {
                 if !has_hedged.get() && !self.is_over() && is_late() {
+                    catena_types::t!(self.new.chunk, chain, "c-hedge {}", if became_unhealthy() { "avoided" } else if self.is_queued_needlessly(chain, began) { "moved" } else if self.is_silent(chain, began, SILENCE_AFTER) { "silent" } else { "lag" });
                     has_hedged.set(self.hedge(scope, rank + 1));
                 }
                 self.is_over()
@@ -172,14 +173,17 @@ impl Round<'_> {
 
     /// At the end of a burst, the slowest servers still have queues while the others are idle.
     fn is_queued_needlessly(&self, chain: ChainId, began: Moment) -> bool {
-        !self.io.chunks.may_be_saturated(Moment::now() - began)
+        !catena_types::trial::on("nomove") && !self.io.chunks.may_be_saturated(Moment::now() - began)
             && self.io.chunks.has_less_loaded_alternative(chain)
     }
 
     fn lags(&self, chain: ChainId, began: Moment) -> bool {
         let (chunks, now) = (&self.io.chunks, Moment::now());
         // Every chain is late then, and pings get lost. The manager still evicts a server that has stopped.
-        if chunks.is_saturated() {
+        if chunks.is_saturated() && catena_types::trial::on("forced") {
+            return self.hedging.lock().should_hedge(self.new.payload.bytes().len(), began, now, Exemption::FullLinks);
+        }
+        if chunks.is_saturated() || catena_types::trial::on("nolag") {
             return false;
         }
         // With deep queues the other writes are slow too, so the manager would evict a dead server before this write

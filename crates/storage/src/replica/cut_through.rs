@@ -49,7 +49,7 @@ struct Transfer {
 impl CutThrough {
     /// For the bytes that are about to arrive at `handle`, as `arriving` describes them.
     pub fn of(handle: &ReplicaHandle, arriving: PeerBytes) -> Self {
-        if !handle.target.drive.format_level().allows(Feature::CutThrough) {
+        if !handle.target.drive.format_level().allows(Feature::CutThrough) || catena_types::trial::on("nocut") {
             return Self::default();
         }
         let chain = handle.chain();

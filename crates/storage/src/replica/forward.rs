@@ -95,10 +95,13 @@ impl Forward {
         let _bulk = catena_wire::Bulk::for_bytes(self.payload.bytes().len());
         let (handle, version) = (&self.send_guard.handle, self.peer_data.envelope.version);
         let headers = |lane: &mut Lane| self.queue_headers(lane);
+        let (chunk, chain, hop) = (self.peer_data.envelope.chunk_of_payload(), handle.id, self.peer_data.hop);
+        catena_types::t!(chunk, chain, "f{hop}-begin");
         let congestion = &self.peers().congestion;
         let queued = congestion.queue.join(self.payload.bytes().len());
         let permit = congestion.outbound.take(|| self.needs_permit() && handle.chain().version == version);
         drop(queued);
+        catena_types::t!(chunk, chain, "f{hop}-permit");
         let ack = handle.exchange(self.to, version, headers, &self.payload, permit);
         self.end(ack)
     }
@@ -116,6 +119,7 @@ impl Forward {
     }
 
     fn handle_loss(&self, error: &io::Error) {
+        catena_types::t!(self.peer_data.envelope.chunk_of_payload(), self.send_guard.handle.id, "f{}-lost {error}", self.peer_data.hop);
         tracing::debug!(to = %self.to, %error, chain = %self.send_guard.handle.id, "data sent to a peer was lost");
         self.peers().lanes.close_idle(self.to);
     }

@@ -361,7 +361,10 @@ impl ReplicaHandle {
         let Some(reservation) = self.with_edges(began_in, chunk, reservation)? else {
             return Ok(Event::Aborted { chunk });
         };
+        let place = self.chain().write_path().take_while(|it| it.target != self.target.id).count();
+        catena_types::t!(chunk, self.id, "d{place}-begin");
         meter.time_write(drive, patch.length, || drive.stage(reservation, state, payload))?;
+        catena_types::t!(chunk, self.id, "d{place}-staged");
         Ok(Event::Staged { chunk })
     }
 

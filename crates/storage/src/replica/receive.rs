@@ -37,12 +37,14 @@ impl Server {
     /// Without an `envelope`, that follows the bytes.
     fn receive(&self, lane: &mut Lane, header: PeerBytes, envelope: Option<Envelope>) -> io::Result<()> {
         let PeerBytes { route, hop, origin, chunk, offset, length, .. } = header;
+        catena_types::t!(chunk, route.chain, "p{hop}-arrive {}", if envelope.is_none() { "cut" } else { "whole" });
         let handle = self.find(route.target, route.chain, route.version).filter(|_| length <= CHUNK_BYTES);
         let handle = handle.ok_or(io::ErrorKind::NotFound)?;
         let share = handle.target.shares.for_write(hop, origin.class(length));
         let _admitted = self.admission.admit(share, &lane.peer()).ok_or(io::ErrorKind::ResourceBusy)?;
         let budget = handle.target.budget(hop);
         let charge = budget.take(length, origin, &self.congestion).ok_or(io::ErrorKind::TimedOut)?;
+        catena_types::t!(chunk, route.chain, "p{hop}-memory");
         let held_hop = Arc::new(OnceLock::new());
         let hold_hop = |envelope: &Envelope| {
             if let Message::Stage(stage) = &envelope.message {
@@ -62,6 +64,7 @@ impl Server {
         lane.set_deadline(Instant::now() + self.congestion.scale_timeout(MESSAGE_WAIT));
         let envelope = envelope.map_or_else(|| lane.receive().inspect(hold_hop), Ok)?;
         drop(held_hop);
+        catena_types::t!(chunk, route.chain, "p{hop}-received");
         if (route_of(&envelope), envelope.chunk_of_payload()) != (route, chunk) {
             return Err(io::Error::other("a message does not belong to the bytes before it"));
         }

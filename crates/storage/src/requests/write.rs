@@ -39,6 +39,7 @@ impl Server {
             return skip(lane, length).and_then(|()| self.refuse(lane, Refusal::Busy));
         }
         let _timer = self.metrics.writes.time();
+        catena_types::t!(write.chunk, route.chain, "h-arrive");
         let (handle, origin) = (self.route(route), Origin::of(&lane.peer()));
         let admitted = handle.as_ref().ok_or(Refusal::Unavailable).and_then(|handle| {
             let head = handle.chain().head().filter(|head| head.target != route.target);
@@ -72,6 +73,9 @@ impl Server {
             cut_through = CutThrough::of(&handle, arriving);
         }
         let mut pace = self.pacer(length, origin);
+        catena_types::t!(write.chunk, route.chain, "h-memory");
+        pace();
+        catena_types::t!(write.chunk, route.chain, "h-permit");
         let received = budget::receive(
             lane,
             (write.chunk, offset, length),
@@ -83,6 +87,7 @@ impl Server {
                 pace();
             },
         )?;
+        catena_types::t!(write.chunk, route.chain, "h-received");
         drop((pace, chain_receive_permit, hop_receive_permit));
         // The credentials may have been revoked while the write waited for memory.
         lane.check_credentials()?;
@@ -102,6 +107,7 @@ impl Server {
                     return self.refuse(lane, refusal);
                 }
             };
+        catena_types::t!(write.chunk, route.chain, "h-submitted");
         // A late answer may mean that the forwarded write was lost. The replica does not send it again while its
         // `InFlight` exists, so this thread gives that up.
         let mut end_in_flight =

@@ -218,7 +218,7 @@ impl Planner {
             Part::Link(_) => MAX_CONGESTED_LINKS_EXCLUDED,
             Part::Path(..) => MAX_CONGESTED_PATHS_EXCLUDED,
         };
-        self.now < self.suspects.congestion_is_widespread_until
+        !catena_types::trial::on("olddemote") && self.now < self.suspects.congestion_is_widespread_until
             && self.now - suspect.since < BEYOND_DOUBT_AFTER
             && self.count_like(part, |other| other.verdict >= Some(verdict)) >= limit
     }
@@ -303,6 +303,9 @@ impl Planner {
     }
 
     fn pass_verdict(&mut self, part: Part, suspect: &mut Suspect, verdict: Verdict) {
+        if catena_types::trial::on("nodemote") {
+            return;
+        }
         if suspect.verdict.replace(verdict).is_none() {
             (suspect.excluded_at, suspect.has_lasted, suspect.good_trials) = (self.now, true, 0);
             tracing::warn!(part = self.name(part), reason = suspect.finding, "a faulty part is demoted");
