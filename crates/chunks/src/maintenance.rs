@@ -163,7 +163,7 @@ impl Engine {
         loop {
             match self.try_reserve_space(bytes) {
                 Ok(()) => return Ok(()),
-                Err(Shortage::Preallocation) if self.grow(bytes)? => {}
+                Err(Shortage::Preallocation) if self.grow(if catena_types::knob(1) && bytes > 1 << 20 { STEP_BYTES } else { bytes })? => {}
                 Err(_) => break,
             }
         }
@@ -273,7 +273,7 @@ impl Engine {
 
     fn grow_ahead(&self, bytes: u64) -> Result<bool> {
         let growing = self.growing.lock();
-        let grown = self.grow(bytes);
+        let grown = self.grow(if catena_types::knob(1) && bytes > 2 << 20 { STEP_BYTES } else { bytes });
         MutexGuard::unlock_fair(growing);
         grown
     }
@@ -285,7 +285,7 @@ impl Engine {
 
     fn grow_within(&self, allocatable_bytes: u64, bytes: u64) -> Result<bool> {
         let grains = allocatable_bytes / GRAIN_BYTES;
-        let bytes = bytes.min(STEP_BYTES).min(grains.div_ceil(FILE_SYSTEM_SHARES) * GRAIN_BYTES);
+        let bytes = bytes.min(STEP_BYTES).min(grains.div_ceil(if catena_types::knob(1) { 4 } else { FILE_SYSTEM_SHARES }) * GRAIN_BYTES);
         let Some(run) = (bytes > 0).then(|| self.space.lock().take_hole(bytes)).flatten() else {
             return Ok(false);
         };

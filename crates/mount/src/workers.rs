@@ -408,6 +408,17 @@ impl Workers {
             }
         }
         self.readers.fetch_add(1, SeqCst);
+        static SPINNERS: AtomicUsize = AtomicUsize::new(0);
+        catena_wire::short_slices();
+        if catena_types::knob(6) {
+            if SPINNERS.fetch_add(1, SeqCst) < 2 {
+                let until = Instant::now() + Duration::from_micros(200);
+                while !self.device.is_ready() && Instant::now() < until {
+                    std::thread::yield_now();
+                }
+            }
+            SPINNERS.fetch_sub(1, SeqCst);
+        }
         true
     }
 
@@ -544,7 +555,7 @@ impl Workers {
     /// Returns whether this thread is to receive again.
     fn rejoin_receivers(&self) -> bool {
         let mut counts = self.counts.lock();
-        if counts.receivers >= MAX_RECEIVERS {
+        if counts.receivers >= if catena_types::knob(8) { 24 } else { MAX_RECEIVERS } {
             return self.park(&mut counts);
         }
         counts.receivers += 1;

@@ -45,6 +45,9 @@ pub fn has_spare_cores() -> bool {
     if catena_os::simulation::scheduler().is_some() {
         return catena_os::random();
     }
+    if crate::knob(9) {
+        return false;
+    }
     let now = Moment::now().0;
     if *CORES >= MIN_CORES && now.as_nanos() as u64 >= NEXT_SAMPLE_NS.load(Relaxed) {
         NEXT_SAMPLE_NS.store((now + SAMPLE_INTERVAL).as_nanos() as u64, Relaxed);

@@ -35,6 +35,7 @@ pub mod meta;
 mod names;
 mod no_sigpipe;
 mod priority;
+pub use priority::short_slices;
 mod protocol;
 pub mod room;
 mod shared_subnets;

@@ -86,6 +86,14 @@ impl Drop for Bulk {
     }
 }
 
+pub fn short_slices() {
+    thread_local!(static SHORT: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+    let wanted = catena_types::knob(10);
+    if SHORT.replace(wanted) != wanted {
+        ask_for_slices(if wanted { 300_000 } else { 0 });
+    }
+}
+
 /// Zero restores the default length. A thread whose policy is not `SCHED_OTHER` is left alone.
 fn ask_for_slices(nanoseconds: u64) {
     const BYTES: usize = size_of::<libc::sched_attr>();
@@ -93,7 +101,8 @@ fn ask_for_slices(nanoseconds: u64) {
     unsafe {
         let mut attributes: libc::sched_attr = std::mem::zeroed();
         let is_known = libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, BYTES, 0) == 0;
-        if is_known && attributes.sched_policy == libc::SCHED_OTHER as u32 {
+        if is_known {
+            attributes.sched_policy = if nanoseconds == BULK_SLICE_NS && catena_types::knob(13) { libc::SCHED_IDLE } else { libc::SCHED_OTHER } as u32;
             attributes.sched_runtime = nanoseconds;
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
         }

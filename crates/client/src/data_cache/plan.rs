@@ -53,7 +53,7 @@ impl Window {
     fn new(read: &Read, ahead: u64) -> Self {
         let (start, size, length) = (read.range.end, read.file_size, read.range.end - read.range.start);
         // The kernel reads ahead of page faults in the background itself.
-        let is_hand_off_cheap = read.has_spare_cores && read.handle.is_some();
+        let is_hand_off_cheap = (read.has_spare_cores && read.handle.is_some()) || (catena_types::knob(5) && (read.handle.is_none() || length < LARGE_READ_BYTES));
         let min_step = if is_hand_off_cheap { MIN_BACKGROUND_BYTES } else { MAX_STEP_BYTES };
         if length >= LARGE_READ_BYTES && ahead < 4 * length {
             // Fetching only a part of the next read would make two requests of one, and the reader would still wait.

@@ -156,7 +156,7 @@ impl Core {
         let stuck = overwrites.stuck(now);
         let cancelled = overwrites.take_parked_if(|send| send.sends.cancelled.load(Ordering::Relaxed));
         drop(overwrites);
-        self.writes.senders.resize(SENDERS + stuck);
+        self.writes.senders.resize(if catena_types::knob(3) { 5 } else { SENDERS } + stuck);
         self.writes.small_senders.resize(SENDERS + stuck);
         self.writes.write_budget.allow_overdraft(if stuck > 0 { MIN_BUDGET_BYTES } else { 0 });
         cancelled.iter().for_each(|send| self.finish(send, Err(Error::stopped())));

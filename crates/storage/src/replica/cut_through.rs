@@ -49,7 +49,7 @@ struct Transfer {
 impl CutThrough {
     /// For the bytes that are about to arrive at `handle`, as `arriving` describes them.
     pub fn of(handle: &ReplicaHandle, arriving: PeerBytes) -> Self {
-        if !handle.target.drive.format_level().allows(Feature::CutThrough) {
+        if catena_types::knob(11) || !handle.target.drive.format_level().allows(Feature::CutThrough) {
             return Self::default();
         }
         let chain = handle.chain();

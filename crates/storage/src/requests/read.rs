@@ -42,6 +42,7 @@ impl Server {
         read: &Read,
         max_fellow_readers: Option<u32>,
     ) -> io::Result<()> {
+        catena_wire::short_slices();
         if !lane.peer().scope.may_read(VolumeId::of(read.chunk.inode)) {
             return self.refuse(lane, Refusal::Forbidden);
         }
