@@ -159,11 +159,21 @@ impl Engine {
         if self.try_reserve_space(bytes).is_ok() {
             return Ok(());
         }
+        self.space.lock().begin_waiting(bytes);
+        let outcome = self.grow_and_reserve(bytes);
+        self.space.lock().end_waiting(bytes);
+        outcome
+    }
+
+    /// Each allocation waits for all the I/O to its file, and holds up new reads meanwhile. So one serves all the writes
+    /// that are waiting.
+    fn grow_and_reserve(&self, bytes: u64) -> Result<()> {
         let _growing = self.growing.lock();
+        let wanted = || self.space.lock().wanted_now().max(bytes);
         loop {
             match self.try_reserve_space(bytes) {
                 Ok(()) => return Ok(()),
-                Err(Shortage::Preallocation) if self.grow(bytes)? => {}
+                Err(Shortage::Preallocation) if self.grow(wanted())? => {}
                 Err(_) => break,
             }
         }

@@ -33,6 +33,8 @@ pub struct Space {
     capacity: u64,
     used: u64,
     reserved: u64,
+    /// What the writes that wait for an allocation are about to reserve.
+    awaited: u64,
     usage: Usage,
     /// What the file system can give, including any run that is being allocated or punched.
     allocatable: u64,
@@ -172,10 +174,24 @@ impl Space {
         self.preallocated.insert(run);
     }
 
+    /// Notes that a write waits for so many bytes to be allocated.
+    pub fn begin_waiting(&mut self, bytes: u64) {
+        self.awaited += bytes;
+    }
+
+    pub fn end_waiting(&mut self, bytes: u64) {
+        self.awaited -= bytes;
+    }
+
+    /// How much to allocate for the writes that are waiting, and for those that are likely to come.
+    pub fn wanted_now(&self) -> u64 {
+        let wanted = self.reserved + self.awaited + self.headroom();
+        wanted.min(self.capacity.saturating_sub(self.used)).saturating_sub(self.long_preallocated())
+    }
+
     /// How much to allocate now so that the coming writes need not wait for it.
     pub fn wanted_ahead(&self) -> u64 {
-        let wanted = (self.reserved + self.headroom()).min(self.capacity.saturating_sub(self.used));
-        let short = wanted.saturating_sub(self.long_preallocated());
+        let short = self.wanted_now();
         if short > self.headroom() / 2 && self.demand > 0 { short } else { 0 }
     }
 
