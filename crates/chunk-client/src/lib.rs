@@ -42,6 +42,7 @@ pub use deadline::Deadline;
 pub use doubts::Arbiter;
 pub use error::Error;
 pub use extensions::Extension;
+pub use load::ReadWaits;
 use parking_lot::{Mutex, RwLock};
 pub use read::coalesce::coalescer;
 pub use read::{Ahead, Outcome, Piece};
@@ -136,6 +137,11 @@ impl ChunkClient {
             Ok([read::read_coalesced(&self.0, &mut pieces[0], deadline)?])
         })?;
         Ok(outcome)
+    }
+
+    /// How long this client's reads have waited for servers so far.
+    pub fn read_waits(&self) -> ReadWaits {
+        self.0.load.lock().read_waits
     }
 
     /// Applies an operation exactly once, however often it must be sent. The payload is a patch's bytes,

@@ -136,6 +136,23 @@ impl Target {
     }
 }
 
+/// Totals over all the reads that servers have answered for one client.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadWaits {
+    pub reads: u64,
+    /// About their MiB.
+    pub units: f64,
+    /// The time spent waiting for servers.
+    pub seconds: f64,
+}
+
+impl ReadWaits {
+    /// The seconds waited for each unit since the `earlier` totals. `None` if there has been no read.
+    pub fn for_each_unit_since(self, earlier: Self) -> Option<f64> {
+        (self.reads > earlier.reads).then(|| (self.seconds - earlier.seconds) / (self.units - earlier.units))
+    }
+}
+
 /// The measurements of all targets that this client has used.
 #[derive(Default)]
 pub struct Load {
@@ -155,6 +172,7 @@ pub struct Load {
     tolerable_readers: f64,
     /// Hedges earned, less hedges spent.
     hedges_saved: f64,
+    pub read_waits: ReadWaits,
 }
 
 impl Load {
@@ -216,6 +234,9 @@ impl Load {
 
     pub fn read_answered(&mut self, id: TargetId, bytes: usize, waited: Duration, queue: u32, now: Instant) {
         let service_time = waited.as_secs_f64() / read_units(bytes);
+        self.read_waits.reads += 1;
+        self.read_waits.units += read_units(bytes);
+        self.read_waits.seconds += waited.as_secs_f64();
         self.slow_read_service_time.observe(service_time, 0.95);
         self.slow_read_service_times[size_class(bytes)].observe(service_time, 0.95);
         self.tolerable_readers *= TOLERABLE_READERS_DECAY;

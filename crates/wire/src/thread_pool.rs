@@ -116,6 +116,12 @@ impl ThreadPool {
         self.resize(default_threads + MAX_SPARE_THREADS.min(2 * self.stuck_jobs()));
     }
 
+    /// Whether any job is running or waiting.
+    pub fn has_jobs(&self) -> bool {
+        let state = self.state.lock();
+        !state.began.is_empty() || !state.queue.is_empty()
+    }
+
     /// How many jobs have been running for a quarter of a second.
     pub fn stuck_jobs(&self) -> usize {
         self.state.lock().began.partition_point(|began| clock::since(*began) >= STUCK_AFTER)

@@ -34,6 +34,7 @@ pub(crate) mod stores;
 mod streams;
 mod striping;
 pub(crate) mod truncates;
+mod window;
 mod writers;
 mod zero_copy;
 

@@ -11,6 +11,7 @@ use super::behind::Sends;
 use super::dirty::Outgoing;
 use super::hedging::Hedging;
 use super::stalls::Stalls;
+use super::window::{WIDEST, Window};
 use crate::budget::Budget;
 use crate::chunk_io::StoredChunk;
 use crate::inode::Inode;
@@ -23,7 +24,7 @@ pub(super) const MIN_BUDGET_BYTES: usize = 2 * MAX_STEP_BYTES;
 const SMALL_WRITE_BUDGET_BYTES: usize = 16 << 20;
 /// For the write-backs of mappings that are answered before they have been applied, although no drop waits for them.
 const WRITE_BACK_BUDGET_BYTES: usize = 64 << 20;
-pub(super) const SENDERS: usize = 32;
+pub(super) const SENDERS: usize = WIDEST;
 /// Separate from the write budget, which a checkpoint keeps full.
 const MAX_PENDING_APPEND_BYTES: usize = 32 << 20;
 /// The memory for direct records whose calls have returned. More would only lengthen the wait of a `stat`, and the work
@@ -42,6 +43,8 @@ pub(crate) struct WriteResources {
     /// The buffered bytes that are on their way to the chains.
     pub(super) sending_bytes: AtomicUsize,
     pub(super) senders: Arc<ThreadPool>,
+    /// Limits the `senders`. Locked before `overwrites`.
+    pub(super) window: Mutex<Window>,
     /// Kept apart, so that a small write does not wait for a thread behind a checkpoint's chunks.
     pub(super) small_senders: Arc<ThreadPool>,
     pub(super) hedging: Mutex<Hedging>,
@@ -76,6 +79,7 @@ impl WriteResources {
             write_back_budget: Budget::new(WRITE_BACK_BUDGET_BYTES),
             sending_bytes: AtomicUsize::new(0),
             senders: ThreadPool::new("sender", SENDERS),
+            window: Mutex::default(),
             small_senders: ThreadPool::new("sender", SENDERS),
             hedging: Mutex::default(),
             overwrites: Mutex::default(),

@@ -156,10 +156,19 @@ impl Core {
         let stuck = overwrites.stuck(now);
         let cancelled = overwrites.take_parked_if(|send| send.sends.cancelled.load(Ordering::Relaxed));
         drop(overwrites);
-        self.writes.senders.resize(SENDERS + stuck);
+        self.limit_senders(self.writes.senders.has_jobs());
         self.writes.small_senders.resize(SENDERS + stuck);
         self.writes.write_budget.allow_overdraft(if stuck > 0 { MIN_BUDGET_BYTES } else { 0 });
         cancelled.iter().for_each(|send| self.finish(send, Err(Error::stopped())));
+    }
+
+    /// Applies the [window](super::window). Sends that wait for a slow or stalled chain do not count against it.
+    fn limit_senders(&self, is_writing: bool) {
+        let (senders, mut window) = (&self.writes.senders, self.writes.window.lock());
+        let now = Moment::now();
+        let limit = window.update(self.io.chunks.read_waits(), is_writing, now);
+        let stalled = self.writes.overwrites.lock().stuck(now);
+        senders.resize(SENDERS.min(limit + 2 * senders.stuck_jobs()) + stalled);
     }
 
     /// Whether a write to `range` could hold its memory for as long as a chain is down. A chain counts as stalled only
@@ -174,13 +183,20 @@ impl Core {
 
     fn queue(self: &Arc<Self>, send: Send) {
         let (core, writers_processor) = (self.clone(), Processor::current());
-        let is_small = send.bytes.runs().iter().map(|run| run.len()).sum::<usize>() <= SMALL_WRITE_BYTES
-            && !send.chunk.is_some_and(StoredChunk::is_frozen);
+        let bytes = send.bytes.runs().iter().map(|run| run.len()).sum();
+        let is_small = bytes <= SMALL_WRITE_BYTES && !send.chunk.is_some_and(StoredChunk::is_frozen);
+        if !is_small {
+            self.writes.window.lock().note_write(bytes);
+            self.limit_senders(true);
+        }
         if is_small { &self.writes.small_senders } else { &self.writes.senders }.run(move || {
             let bulk = Bulk::for_bytes(send.bytes.runs()[0].len());
             // Leave the writer's processor free for its next call.
             bulk.iter().for_each(|_| writers_processor.migrate_away());
             core.transfer(send);
+            if !is_small {
+                core.limit_senders(true);
+            }
         });
     }
 
