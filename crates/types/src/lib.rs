@@ -18,6 +18,8 @@ mod holder;
 mod id;
 mod in_place;
 mod inode_ranges;
+mod knob;
+pub use knob::knob;
 mod layout;
 pub mod lease_times;
 mod loan;

@@ -279,7 +279,7 @@ impl DriveCache {
         let needed: usize = stored.clone().map(|(.., info)| footprint(info.shape.length as usize)).sum();
         let shortage = (memory.used_bytes() + needed).saturating_sub(memory.limit_bytes());
         let mut fill = Fill { shared: &self.shared, pending: Vec::new() };
-        if shortage > 0 && !state.evict(shortage, frequency) {
+        if catena_types::knob(7) && shortage > 0 || shortage > 0 && !state.evict(shortage, frequency) {
             return fill;
         }
         for (index, key, &BlockInfo { shape, block_id, check, .. }) in stored {

@@ -39,6 +39,7 @@ pub enum WriteMode {
 struct DataFile {
     cached: DiskFile,
     direct: DiskFile,
+    noatime: DiskFile,
 }
 
 /// One drive's data files, with the queue, the cache and the buffers through which they are accessed.
@@ -79,7 +80,7 @@ impl Data {
     fn add_file(&self, number: u64, cached: DiskFile) -> io::Result<()> {
         // For file systems without direct I/O. What follows a chunk is another chunk, so read-ahead is all waste.
         let _ = fadvise(cached.handle(), 0, None, Advice::Random);
-        let file = DataFile { direct: cached.uncached()?, cached };
+        let file = DataFile { noatime: cached.noatime()?, direct: cached.uncached()?, cached };
         self.files.write().insert(number, Arc::new(file));
         Ok(())
     }
@@ -181,7 +182,7 @@ impl Data {
             let start = (extent.offset - range.start) as usize;
             buffer[filled..start].fill(0);
             let (file, offset) = self.locate(extent.address);
-            file.direct.read(offset, &mut buffer[start..][..whole_units(extent.length) as usize])?;
+            if catena_types::knob(2) { &file.noatime } else { &file.direct }.read(offset, &mut buffer[start..][..whole_units(extent.length) as usize])?;
             self.moved_bytes.fetch_add(extent.length.into(), Relaxed);
             filled = start + extent.length as usize;
         }

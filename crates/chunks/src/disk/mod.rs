@@ -165,6 +165,10 @@ impl DiskFile {
         }
     }
 
+    pub fn noatime(&self) -> io::Result<Self> {
+        Self::open(self.disk.clone(), self.path.clone(), OFlags::DIRECT | OFlags::NOATIME, self.read_errors.clone()).or_else(|_| self.uncached())
+    }
+
     pub fn handle(&self) -> &Arc<File> {
         &self.file
     }

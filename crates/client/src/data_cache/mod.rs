@@ -161,6 +161,7 @@ impl DataCache {
                 ReadKind::Direct => Retention::Never,
                 _ if prediction.is_followed => Retention::Urgent,
                 _ if prediction.repeats_a_load => Retention::IfRoom,
+                _ if catena_types::knob(6) => Retention::Never,
                 _ => Retention::IfCheap,
             };
             let is_large_copy = wanted.is_copied && read.range.end - read.range.start >= MIN_UNCOPIED_BYTES;

@@ -228,7 +228,7 @@ impl FilePattern {
         let is_at_front = read.range.end == run.span.end && run.is_dense();
         let stride = run.steps.stride().filter(|stride| stride.bytes < 0 || !is_at_front || run.length == 0);
         let ahead =
-            if is_at_front && stride.is_none() && !looks_last { self.likely_rest(&run, host) } else { 0 };
+            if is_at_front && stride.is_none() && !looks_last { self.likely_rest(&run, host) / if catena_types::knob(5) { 2 } else { 1 } } else { 0 };
         // A run that was over before this one began is not following it, however close by it ended.
         let is_behind = |other: &Run| {
             (run.span.start + 1..=read.range.start).contains(&other.span.end)

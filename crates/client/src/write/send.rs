@@ -167,6 +167,7 @@ impl Core {
         let (senders, mut window) = (&self.writes.senders, self.writes.window.lock());
         let now = Moment::now();
         let limit = window.update(self.io.chunks.read_waits(), is_writing, now);
+        let limit = match (catena_types::knob(0), catena_types::knob(1)) { (false, false) => 32, (true, false) => limit, (false, true) => limit * 3 / 4, (true, true) => limit / 2 };
         let stalled = self.writes.overwrites.lock().stuck(now);
         senders.resize(SENDERS.min(limit + 2 * senders.stuck_jobs()) + stalled);
     }

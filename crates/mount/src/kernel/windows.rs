@@ -86,6 +86,7 @@ impl Faults {
     /// `None` leaves the choice to the operator's setting.
     fn window(&self) -> Option<u64> {
         match self.further_bytes.checked_div(self.runs)? {
+            LONG_RUN_BYTES.. if catena_types::knob(4) => Some(256 << 10),
             LONGER_RUN_BYTES.. => Some(WIDEST_WINDOW_BYTES),
             LONG_RUN_BYTES.. => Some(WIDE_WINDOW_BYTES),
             mean => Some(mean.next_power_of_two().max(MIN_WINDOW_BYTES))
