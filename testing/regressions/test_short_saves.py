@@ -320,6 +320,18 @@ def test_a_refused_write_counts_after_a_crash_before_its_close(lab: Lab) -> None
     expect(is_eio(outcome := attempt(os.rename, there, beside(there))), f"the rename gives {outcome}")
 
 
+@pytest.mark.parametrize("lost", ["an overwrite", "a log's tail"])
+def test_an_appenders_close_reports_any_loss_but_a_logs_tail(lab: Lab, lost: str) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"synced")
+    os.write(os.open(here, os.O_WRONLY | (0 if lost == "an overwrite" else os.O_APPEND)), b"lost")
+    lab.crash("mount-0")
+    os.write(file := os.open(there, os.O_WRONLY | os.O_APPEND), b"footer")
+    outcome = attempt(os.close, file)
+    expect(is_eio(outcome) == (lost == "an overwrite"), f"the close gives {outcome!r}")
+
+
 def test_syncfs_works_once_another_host_has_deleted_the_file_that_lost_writes(lab: Lab) -> None:
     lab.up()
     os.write(writer := opened(lab.path(0, "draft")), b"unsynced")
