@@ -314,9 +314,11 @@ def test_a_refused_write_counts_after_a_crash_before_its_close(lab: Lab) -> None
     lab.up()
     here, there = lab.paths("draft")
     lab.admin("quota", "--volume", 0, "--bytes", 1)
-    assert attempt(os.write, file := opened(here), bytes(MIB)).errno == errno.EDQUOT
+    # Otherwise the crash itself would count as a loss.
+    file = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_SYNC)
+    assert attempt(os.write, file, bytes(MIB)).errno == errno.EDQUOT
     lab.crash("mount-0")
-    attempt(os.close, file)
+    os.close(file)
     expect(is_eio(outcome := attempt(os.rename, there, beside(there))), f"the rename gives {outcome}")
 
 
