@@ -41,7 +41,7 @@ Calls behind that lock cannot be killed, so the search begins only 3 s before th
 
 ## When
 
-A crash costs nothing: a successor keeps its predecessor's deadline until it has fetched every followed size, and a crash loop therefore ends in one inflation, when the last healthy process's lease would end.
+A crash costs nothing: a successor keeps its predecessor's deadline until it has [answered the size notices that it inherits](bugs/healthy-successor-was-taken-for-dead.md), and a crash loop therefore ends in one inflation, when the last healthy process's lease would end.
 
 ## Where the list is
 

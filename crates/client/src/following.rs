@@ -250,6 +250,11 @@ impl Client {
         files
     }
 
+    /// Whether every volume has been joined, and the size notices that a predecessor left are answered.
+    pub fn has_answered_inherited_notices(&self) -> bool {
+        self.core.sessions.all().iter().all(|session| session.first_notices.are_answered())
+    }
+
     /// Whether one handle both follows the file and can write it, as that of a writable mapping does. This visits all handles.
     pub fn has_writable_follower(&self, inode: InodeId) -> bool {
         self.core

@@ -382,13 +382,16 @@ impl LeaseHolder for Core {
         | Notice::SizeChanged { inode, .. }
         | Notice::RecallRange { inode, .. }) = notice;
         let (core, inode) = (self.clone(), self.inodes.get_or_insert(inode, session));
+        let unanswered =
+            matches!(notice, Notice::SizeChanged { .. }).then(|| session.first_notices.begin_answer());
         self.recalls.run(move || match notice {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),
             Notice::QueryLocks { serial, .. } => _ = core.confirm_locks(&inode, serial),
             Notice::QueryOpens { serial, purpose, .. } => core.report_opens(&inode, serial, purpose),
             Notice::SizeChanged { serial, buffered_size, was_cut, .. } => {
-                core.answer_size_notice(&inode, serial, buffered_size, was_cut)
+                core.answer_size_notice(&inode, serial, buffered_size, was_cut);
+                drop(unanswered);
             }
             Notice::QuerySize { serial, .. } => {
                 inode.state.lock().following.record_query(serial);

@@ -62,6 +62,7 @@ pub(crate) struct KeepAlive<Holder> {
     discovered: Moment,
     client: ClientId,
     received: Serial,
+    joined_at: Moment,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +92,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             discovered: Moment::ZERO,
             client,
             received: Serial(0),
+            joined_at: Moment::ZERO,
         }
     }
 
@@ -175,6 +177,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         }
         self.session.rollbacks.may_have_lost_files.store(joined.may_have_lost_files, Ordering::Relaxed);
         self.renew(joined.join_serial, sent);
+        self.joined_at = Moment::now();
         Ok(Step::Poll(joined.join_serial))
     }
 
@@ -222,9 +225,14 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         self.session.rollbacks.may_have_lost_files.store(may_have_lost_files, Ordering::Relaxed);
         self.renew(joined, sent);
         self.session.max_holds.store(max_holds, Ordering::Relaxed);
+        // Meta sends a notice only at the tick after it has become durable, and a full page may have left some out.
+        let has_all = sent >= self.joined_at + meta::POLL_WAIT && notices.len() < meta::MAX_PAGE_ITEMS;
         for notice in notices {
             self.received = self.received.max(notice.serial());
             self.holder.handle_notice(&self.session, notice);
+        }
+        if has_all {
+            self.session.first_notices.record_all_arrived();
         }
         Ok(Step::Poll(joined))
     }

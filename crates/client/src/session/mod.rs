@@ -7,6 +7,7 @@
 
 pub(crate) mod connect;
 mod discovery;
+mod first_notices;
 mod identity;
 mod keep_alive;
 mod table;
@@ -58,6 +59,7 @@ pub(crate) struct Session {
     calls: Arc<Mutex<Calls>>,
     /// The latest position in any reply. Each join carries it, so that a leader on an old copy of the store stops.
     seen: Mutex<Option<(LogPosition, Option<catena_wire::Signature>)>>,
+    pub first_notices: first_notices::FirstNotices,
     pub rollbacks: crate::doubts::RollbackCounts,
     /// Locked after an inode's state, never before.
     pub views: catena_os::RwLock<crate::names::view_cache::ViewCache>,
@@ -113,6 +115,7 @@ impl Session {
             max_holds: AtomicU32::new(u32::MAX),
             calls: Arc::default(),
             seen: Mutex::default(),
+            first_notices: Default::default(),
             rollbacks: Default::default(),
             views: Default::default(),
         }

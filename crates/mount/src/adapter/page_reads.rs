@@ -67,9 +67,7 @@ impl Adapter {
                 Ok(fit.end(&filled, || self.pause_senders(inode, header))?.then_some(filled))
             })?;
             // Drops no longer go around this read, so one that begins after this check drops these pages too.
-            if let Some(filled) =
-                filled.filter(|it| lease.holds() && self.sizes.may_fill(node, header, it.length() < length))
-            {
+            if let Some(filled) = filled.filter(|it| lease.holds() && fit.claim(header, it)) {
                 break filled;
             }
         };

@@ -48,7 +48,7 @@ struct Header {
     deadline: AtomicU64,
     /// When the deadline was last set.
     reported: AtomicU64,
-    /// Set while a successor has yet to learn the sizes that changed before it began. Its predecessor's deadline then stands.
+    /// Set while a successor may lack a size that its writer will stop waiting for. Its predecessor's deadline then stands.
     is_behind: AtomicU64,
     /// How many entries have ever been used.
     count: AtomicU64,
@@ -191,6 +191,13 @@ impl FollowedNodes {
     /// Every size that changed before this process began has been raised.
     pub fn note_caught_up(&self) {
         self.header().is_behind.store(0, SeqCst);
+    }
+
+    /// Other hosts' writers wait for this process. They have never stopped waiting for this host, unless the deadline has passed.
+    pub fn note_awaited(&self) {
+        if self.deadline().is_none_or(|deadline| Moment::now() < deadline) {
+            self.note_caught_up();
+        }
     }
 
     /// Unless this is called again, the supervisor inflates the sizes at `deadline`.
@@ -336,6 +343,17 @@ mod tests {
         }
         list.acknowledge(listing);
         assert!(list.claim(listing, Claim::Seek, ANSWERING) && list.remove(listing));
+    }
+
+    #[test]
+    fn a_successor_that_is_awaited_only_after_the_deadline_does_not_move_it() {
+        let list = FollowedNodes::create().unwrap();
+        list.add(7).unwrap();
+        list.set_deadline(LONG_AGO);
+        list.take_over();
+        list.note_awaited();
+        list.set_deadline(Moment::now() + Duration::from_secs(3600));
+        assert!(list.begin_if_due());
     }
 
     #[test]

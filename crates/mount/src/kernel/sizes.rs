@@ -45,6 +45,8 @@ pub struct RememberedSize {
     seeker: Option<Seeker>,
     /// Counts the events after which a size that was fetched earlier may be too large.
     epoch: u64,
+    /// Counts the supervisor's finished inflations.
+    inflations: u64,
 }
 
 /// An unanswered request whose caller certainly has the inode lock.
@@ -362,6 +364,10 @@ impl RememberedSize {
         }
     }
 
+    pub fn inflations(&self) -> u64 {
+        self.inflations
+    }
+
     /// The supervisor is inflating the size, or has done so. It first sees to it that no earlier answer can undo that.
     pub fn note_inflation(&mut self, is_applied: bool) {
         let passed = Passed { sizes: self.low..=self.high.min(INFLATED_SIZE - 1), last_request: u64::MAX };
@@ -370,6 +376,7 @@ impl RememberedSize {
         }
         (self.high, self.highest) = (self.high.max(INFLATED_SIZE), self.highest.max(INFLATED_SIZE));
         if is_applied {
+            self.inflations += 1;
             (self.applied, self.low) = (self.applied.max(INFLATED_SIZE), self.low.max(INFLATED_SIZE));
             if let Update::Resizing { promised } = &mut self.update {
                 *promised = Some(INFLATED_SIZE).max(*promised);

@@ -8,17 +8,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_client::{Handle, InodeId, SizeNotice};
+use catena_client::{Handle, InodeId, SizeNotice, in_parallel};
 use rustix::io::Result;
 
 use super::inflation::INFLATE_INTERVAL;
 use super::{BRIEF_WAIT, Fetch, POLL_INTERVAL, Sizes};
 use crate::adapter::ToErrno;
 use crate::fuse::caller;
-use crate::kernel::file::INFLATED_SIZE;
 use crate::kernel::sizes::RememberedSize;
 
 const RESUME_INTERVAL: Duration = Duration::from_secs(1);
+/// Each file takes a few calls to meta, and its appends may be waiting.
+const MAX_RESUMING_THREADS: usize = 32;
+/// Most rounds find nothing to do, so a thread is started only for this many files.
+const MIN_RESUMED_SHARE: usize = 1024;
 /// A correction can need a lease or an inode lock that is free only once the other host's call has returned. It then finishes afterwards.
 const MAX_WAIT_FOR_CORRECTION: Duration = Duration::from_millis(250);
 
@@ -120,25 +123,31 @@ impl Sizes {
 
     /// Follows files again after an expiry or a takeover. Those that could not catch up stay `behind`.
     fn resume(self: &Arc<Self>, behind: &mut BTreeSet<InodeId>) {
-        let were_behind = std::mem::take(behind);
-        for inode in BTreeSet::from_iter(self.client.open_handles().into_iter().map(|(_, inode, _)| inode)) {
-            let has_resumed = self.client.resume_following(inode).is_ok_and(|has_resumed| has_resumed);
-            if (has_resumed || were_behind.contains(&inode))
-                && self.raise_all(inode, &|| self.size_if_heard(inode)).is_err()
-            {
-                // A writer is silent. What it has not published may be lost, and a read must wait to find out.
-                self.inflate(inode);
-                behind.insert(inode);
-                continue;
-            }
-            for node in self.files.nodes().all(inode) {
-                if self.look(node, RememberedSize::high) >= INFLATED_SIZE {
-                    // The next round tries again.
-                    let _ = self.try_to_lower(node, BRIEF_WAIT, &|| self.size_if_heard(inode));
-                }
+        let open = BTreeSet::from_iter(self.client.open_handles().into_iter().map(|(_, inode, _)| inode));
+        let open = Vec::from_iter(open);
+        let shares =
+            Vec::from_iter(open.chunks(open.len().div_ceil(MAX_RESUMING_THREADS).max(MIN_RESUMED_SHARE)));
+        let is_left = |inode: &InodeId| !self.resume_file(*inode, behind.contains(inode));
+        let left = in_parallel(&shares, |share| Vec::from_iter(share.iter().copied().filter(is_left)));
+        *behind = left.into_iter().flatten().collect();
+        self.files.followed.note_caught_up();
+    }
+
+    /// Returns whether the file has caught up.
+    fn resume_file(self: &Arc<Self>, inode: InodeId, was_behind: bool) -> bool {
+        let has_resumed = self.client.resume_following(inode).is_ok_and(|has_resumed| has_resumed);
+        if (has_resumed || was_behind) && self.raise_all(inode, &|| self.size_if_heard(inode)).is_err() {
+            // A writer is silent. What it has not published may be lost, and a read must wait to find out.
+            self.inflate(inode);
+            return false;
+        }
+        for node in self.files.nodes().all(inode) {
+            if self.may_be_inflated(node) {
+                // The next round tries again.
+                let _ = self.try_to_lower(node, BRIEF_WAIT, &|| self.size_if_heard(inode));
             }
         }
-        self.files.followed.note_caught_up();
+        true
     }
 
     /// For a size that no program has asked for, and that therefore must not cost a silent writer its unsynced writes.

@@ -78,6 +78,9 @@ impl Sizes {
         let next_expiry = self.client.next_expiry_of_pages();
         let mut files = Vec::from_iter(self.client.files_that_may_miss_sizes());
         let next_expiry = next_expiry.filter(|_| files.is_empty()).unwrap_or_else(Moment::now);
+        if self.client.has_answered_inherited_notices() {
+            self.files.followed.note_awaited();
+        }
         self.files.followed.set_deadline(next_expiry + SUPERVISORS_DELAY);
         files.sort_by_cached_key(|&inode| !self.client.has_appender(inode));
         let mut left = Vec::new();

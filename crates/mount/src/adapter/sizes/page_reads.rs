@@ -16,7 +16,9 @@ use rustix::io::{Errno, Result};
 
 use super::{BRIEF_WAIT, InodeLock, POLL_INTERVAL, Sizes, is_inside_a_page, pause};
 use crate::adapter::ToErrno;
+use crate::fuse::abi::InHeader;
 use crate::fuse::caller::{AnsweredCall, is_runnable};
+use crate::fuse::followed_nodes::{Answering, Claim};
 use crate::fuse::own_calls::remembered_size;
 use crate::fuse::paused::Pause;
 use crate::kernel::lease_waits::may_be_one_folio;
@@ -44,6 +46,8 @@ pub struct PageFit<'sizes> {
     watched: Option<(u64, AnsweredCall)>,
     /// The file's end, if the kernel's size lies past it, and the pause that keeps `sendfile` from the zeros in between.
     padded: Option<(u64, Pause)>,
+    /// [`RememberedSize::inflations`] before the size was last compared with the file's end.
+    inflations: u64,
 }
 
 impl<'sizes> PageFit<'sizes> {
@@ -58,6 +62,7 @@ impl<'sizes> PageFit<'sizes> {
             zeroed_from: None,
             watched: None,
             padded: None,
+            inflations: 0,
         }
     }
 
@@ -138,6 +143,9 @@ impl<'sizes> PageFit<'sizes> {
     pub fn end(&mut self, filled: &ReadData, pause_senders: impl FnOnce() -> Option<Pause>) -> Result<bool> {
         let Self { sizes, node, .. } = *self;
         let end = self.bytes.start + filled.length() as u64;
+        if end < self.bytes.end {
+            self.inflations = sizes.look(node, RememberedSize::inflations);
+        }
         if let Some(from) = self.zeroed_from.filter(|&from| from < end)
             && filled.joined()[from.saturating_sub(self.bytes.start) as usize..].iter().any(|&byte| byte != 0)
         {
@@ -171,6 +179,15 @@ impl<'sizes> PageFit<'sizes> {
             fit.padded = is_inside.then(pause_senders).flatten().map(|pause| (end, pause));
             fit.padded.is_some()
         })
+    }
+
+    /// Call last before the read is answered with `filled`. Returns false if it must start again, because the supervisor has begun
+    /// to inflate the size since [`Self::end`] found that right. The kernel would take the zeros after a last page's end for data.
+    pub fn claim(&self, request: InHeader, filled: &ReadData) -> bool {
+        let claim = || Some((Claim::LastPage, Answering::on_this_thread(request)));
+        let is_unchanged = |it: &mut RememberedSize| (it.inflations() == self.inflations).then_some(());
+        self.bytes.start + filled.length() as u64 >= self.bytes.end
+            || self.sizes.files.claim_answer(self.node, claim(), is_unchanged) != Some(None)
     }
 
     /// Whether the caller of an update may still be in that call, but waits for no page. It is safe to wait for such a thread.

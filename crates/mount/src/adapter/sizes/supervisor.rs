@@ -14,16 +14,9 @@ use super::{BRIEF_WAIT, Sizes, pause_for};
 use crate::adapter::is_write_back;
 use crate::fuse::Request;
 use crate::fuse::abi::{InHeader, opcode, set};
-use crate::fuse::followed_nodes::{Answering, Claim};
 use crate::supervisor::appenders::HOLD_XATTR;
 
 impl Sizes {
-    /// Call last before a page read is answered. Returns false if it must start again.
-    pub fn may_fill(&self, node: u64, request: InHeader, ends_early: bool) -> bool {
-        let claim = || Some((Claim::LastPage, Answering::on_this_thread(request)));
-        !ends_early || self.files.claim_answer(node, claim(), |_| Some(())) != Some(None)
-    }
-
     /// `None` unless the supervisor has made this request to hold the inode lock. An error causes no inotify event.
     pub fn serve_supervisors_hold(self: &Arc<Self>, request: &Request) -> Option<Errno> {
         is_supervisors_hold(request).then(|| {
