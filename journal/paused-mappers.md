@@ -29,6 +29,7 @@ No parent or shell is told, and the kernel lets the thread go when its tracer en
 | A thread has one tracer, and pauses overlap | All pauses share one counted hold for each process |
 | The process has a debugger, or no thread can be started for a tracer | It gets `SIGSTOP`. `F_SETSIG` on a pipe has the kernel send `SIGCONT` when the pipe is closed, so this too ends with the mount |
 | Reading `/proc/PID/maps` waits for a lock that the process may hold while it waits for the mount | Other threads read it. After 0.1 s the process is paused until the read ends, if the mount is in its namespace |
+| A process has very many descriptors or mappings | It exceeds [a budget](bugs/search-for-a-pause-had-no-bound.md), and after 0.3 s is paused in the same way |
 | The process forks or starts a thread | The search is repeated until every thread has stopped or had 0.1 s for that, and a round finds nobody new, and then every 50 ms |
 | A paused process is killed | The mount reaps it as its tracer, so that its parent learns of it |
 | The serving process crashes during a pause for a punch or a copy | The recovery table has the pause, and the successor fails the file's next sync. A handover waits for such a pause |
@@ -69,7 +70,7 @@ The first three were built in a review, on Linux 7.3.
 
 Timings are from a debug build on four busy cores, beside seven other builds and their labs.
 
-- A search reads the descriptors and mappings of every process on the host. A test in which 200 punches race with loads took 35 s in place of about 10, so a race cost about 0.1 s.
+- A search reads the descriptors and mappings of every process on the host, up to a budget for each. A test in which 200 punches race with loads took 35 s in place of about 10, so a race cost about 0.1 s.
 - A handover beside two processes that kept storing to 8 MiB paused them for 2.7 to 4.3 s. Loaders with hundreds of page reads in flight can make its last drop give up too.
 - A later call that has the inode lock looks like the punch or the copy, if that call's own thread is not seen to have returned. This can cause a needless pause.
 - Only `SIGKILL` ends a paused process. `SIGTERM` and Ctrl-C take effect when the pause ends, which can be at the end of an outage.

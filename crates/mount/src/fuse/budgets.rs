@@ -33,8 +33,9 @@ impl Budget {
         spent.map(drop).map_err(|_| ErrorKind::QuotaExceeded.into())
     }
 
-    pub fn left(&self) -> usize {
-        self.0.load(Relaxed)
+    /// Ends the looks that are under way.
+    pub fn cancel(&self) {
+        self.0.store(0, Relaxed);
     }
 }
 
@@ -54,7 +55,7 @@ impl Budgets {
         let granted = if has_had_share { MIN_PROCESS_BYTES } else { PROCESS_BYTES };
         let budget = Budget(granted.into());
         let outcome = look(&budget);
-        *self.0.lock().entry(user).or_default() += granted - budget.left();
+        *self.0.lock().entry(user).or_default() += granted - budget.0.into_inner();
         outcome
     }
 }

@@ -21,6 +21,7 @@ mod mount_point;
 pub mod own_calls;
 pub mod own_mount;
 pub mod paused;
+pub mod priority;
 mod probe;
 pub mod processes;
 pub mod queue;

@@ -91,10 +91,7 @@ pub fn handles_of(thread: u32, inode: u64, budget: &Budget) -> io::Result<Vec<u6
 
 /// The inodes that the thread can store to, or could map for that. Call it only in an inspection.
 pub fn mappable_files(thread: u32, budget: &Budget) -> io::Result<HashSet<u64>> {
-    let is_writable = |(descriptor, _): &(u32, u64)| {
-        let link = std::fs::symlink_metadata(format!("/proc/{thread}/fd/{descriptor}"));
-        link.is_ok_and(|link| link.mode() & libc::S_IWUSR != 0)
-    };
+    let is_writable = |&(descriptor, _): &(u32, u64)| is_writable(thread, descriptor);
     // A file that is mapped and closed meanwhile shows in one of the two, in this order.
     let mut files =
         HashSet::from_iter(descriptors_of(thread, budget)?.into_iter().filter(is_writable).map(|it| it.1));
@@ -105,17 +102,19 @@ pub fn mappable_files(thread: u32, budget: &Budget) -> io::Result<HashSet<u64>> 
     Ok(files)
 }
 
+/// Whether the thread's descriptor is open for writing.
+pub fn is_writable(thread: u32, descriptor: u32) -> bool {
+    let link = std::fs::symlink_metadata(format!("/proc/{thread}/fd/{descriptor}"));
+    link.is_ok_and(|link| link.mode() & libc::S_IWUSR != 0)
+}
+
 /// Each of the thread's descriptors on this mount, with its inode.
 fn descriptors_of(thread: u32, budget: &Budget) -> io::Result<Vec<(u32, u64)>> {
     descriptors_on(thread, own_mount::number()?, budget)
 }
 
 /// The same for the mount on `device`.
-pub(super) fn descriptors_on(
-    thread: u32,
-    device: DeviceNumber,
-    budget: &Budget,
-) -> io::Result<Vec<(u32, u64)>> {
+pub fn descriptors_on(thread: u32, device: DeviceNumber, budget: &Budget) -> io::Result<Vec<(u32, u64)>> {
     let directory = super::open_proc(thread, "fd")?;
     // Since Linux 6.2 this is the number of descriptors, so a look that cannot end does not begin.
     let paid = directory.metadata()?.len() as usize;
@@ -128,7 +127,8 @@ pub(super) fn descriptors_on(
             continue;
         };
         count += 1;
-        budget.spend(if count > paid { DESCRIPTOR_BYTES } else { 0 })?;
+        // A budget that has been cancelled fails this too.
+        budget.spend(if count > paid { DESCRIPTOR_BYTES } else { 1 })?;
         let inode = inode_at(&format!("/proc/{thread}/fd/{descriptor}"), device)?;
         found.extend(inode.map(|inode| (descriptor, inode)));
     }
@@ -136,7 +136,7 @@ pub(super) fn descriptors_on(
 }
 
 /// `None` for a descriptor that has been closed, or is on another file system. Sends no request.
-fn inode_at(link: &str, ours: DeviceNumber) -> io::Result<Option<u64>> {
+pub fn inode_at(link: &str, ours: DeviceNumber) -> io::Result<Option<u64>> {
     match statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()) {
         Ok(file) => {
             Ok((DeviceNumber(file.stx_dev_major, file.stx_dev_minor) == ours).then_some(file.stx_ino))

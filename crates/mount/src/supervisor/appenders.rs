@@ -7,13 +7,13 @@
 //! Opening a file by its path or its handle needs an answer too, so the files are reached through their users' descriptors.
 
 use std::collections::{BTreeSet, HashSet};
+use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, removexattr, statx};
+use rustix::fs::{Mode, OFlags, removexattr};
 
+use crate::fuse::budgets::{Budget, Budgets, is_over_budget};
 use crate::fuse::own_calls::close_descriptors_except;
 use crate::fuse::{DeviceNumber, processes};
 use crate::workers::MAX_THREADS;
@@ -32,13 +32,25 @@ pub fn hold_up(mut inodes: HashSet<u64>, mount: DeviceNumber) {
     if inodes.is_empty() {
         return;
     }
-    let descriptors =
-        |thread| std::fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten();
-    for link in processes::all().unwrap_or_default().into_iter().flat_map(descriptors).map(|it| it.path()) {
-        if link.symlink_metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)
-            && let Some(inode) = inode_in(mount, &link)
-            && inodes.remove(&inode)
-        {
+    // Those that exceed their budgets come last, so that they delay nobody else's files.
+    let (budgets, mut large) = (Budgets::default(), Vec::new());
+    for thread in processes::all().unwrap_or_default() {
+        let user = processes::user_of(thread).unwrap_or_default();
+        let outcome = budgets.grant(user, |budget| hold_up_in(thread, &mut inodes, mount, budget));
+        large.extend(outcome.is_err_and(|error| is_over_budget(&error)).then_some(thread));
+    }
+    large.into_iter().for_each(|thread| _ = hold_up_in(thread, &mut inodes, mount, &Budget::unlimited()));
+}
+
+fn hold_up_in(
+    thread: u32,
+    inodes: &mut HashSet<u64>,
+    mount: DeviceNumber,
+    budget: &Budget,
+) -> io::Result<()> {
+    for (descriptor, inode) in processes::descriptors_on(thread, mount, budget)? {
+        if processes::is_writable(thread, descriptor) && inodes.remove(&inode) {
+            let link = format!("/proc/{thread}/fd/{descriptor}");
             let run = move || {
                 hold(&link, inode, mount);
                 HELD.lock().remove(&inode);
@@ -50,18 +62,14 @@ pub fn hold_up(mut inodes: HashSet<u64>, mount: DeviceNumber) {
             }
         }
     }
+    Ok(())
 }
 
-/// Sends no request.
-fn inode_in(mount: DeviceNumber, link: &Path) -> Option<u64> {
-    let found = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-    (DeviceNumber(found.stx_dev_major, found.stx_dev_minor) == mount).then_some(found.stx_ino)
-}
-
-fn hold(link: &Path, inode: u64, mount: DeviceNumber) -> Option<()> {
+fn hold(link: &str, inode: u64, mount: DeviceNumber) -> Option<()> {
     close_descriptors_except(None).ok()?;
     let file = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let own = PathBuf::from(format!("/proc/thread-self/fd/{}", file.as_raw_fd()));
+    let own = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
     // The descriptor's number may have been reused.
-    inode_in(mount, &own).filter(|&found| found == inode).and_then(|_| removexattr(&own, HOLD_XATTR).ok())
+    processes::inode_at(&own, mount).ok()?.filter(|&found| found == inode)?;
+    removexattr(&own, HOLD_XATTR).ok()
 }

@@ -13,11 +13,12 @@ use catena_client::in_parallel;
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
+use super::appenders;
 use super::process::POLL_INTERVAL;
-use super::{appenders, priority};
 use crate::fuse::abi::{Attr, AttrOut};
 use crate::fuse::followed_nodes::{Answering, Claim, FollowedNodes, Listing};
 use crate::fuse::paused::LateSizes;
+use crate::fuse::priority;
 use crate::fuse::{Device, DeviceNumber, ProcessorUse, ThreadState, drop_usable_pages};
 use crate::kernel::file::INFLATED_SIZE;
 

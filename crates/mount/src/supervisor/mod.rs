@@ -11,7 +11,6 @@ mod backoff;
 mod control;
 pub mod guard;
 mod inflater;
-mod priority;
 pub mod process;
 pub mod protocol;
 pub mod succession;

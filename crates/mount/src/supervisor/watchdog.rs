@@ -4,7 +4,7 @@
 //! around modified pages, no load can use those, but `sendfile` can. So the processes that have their files open are paused until
 //! the pages have gone. A pause outlasts the [`Watchdog`] that began it, since a successor may have to answer the write-backs.
 //!
-//! The deadline and the pause have a [real-time priority](super::priority). The drop has not, so a shortage of cores makes it slow.
+//! The deadline and the pause have a [real-time priority](priority). The drop has not, so a shortage of cores makes it slow.
 
 use std::collections::HashSet;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -15,9 +15,9 @@ use std::sync::{Arc, LazyLock};
 use catena_types::Moment;
 use catena_wire::ThreadPool;
 
-use super::priority;
 use super::process::POLL_INTERVAL;
 use crate::fuse::paused::{self, MAX_UNPAUSED_DROP, Pause, Users};
+use crate::fuse::priority;
 use crate::fuse::{Device, DeviceNumber, MappedNodes, held_up_nodes, is_write_back_awaited, may_retry_drop};
 
 /// Its thread stays, so that a restart needs no new one.

@@ -1,32 +1,48 @@
 //! Finds the processes that a pause is for.
 //!
-//! Reading a process's `maps` waits for the lock on its memory, which it may hold while it waits for this mount. So other threads
-//! look at the processes. One whose look is blocked counts as found until that look ends, if it can see the mount.
+//! Each process first gets a *quick look*, within a [budget](crate::fuse::budgets). One that exceeds it gets a *whole look*, on a thread
+//! that serves only its user. Reading a process's `maps` also waits for the lock on its memory, which it may hold while it waits for
+//! this mount. So no look runs on the thread that pauses.
+//!
+//! Invariant: no process delays the search for long. One whose look is blocked or slow counts as found until that look ends, if it can
+//! see the mount.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use super::{POLL_INTERVAL, THREADS};
-use crate::fuse::budgets::Budget;
+use crate::fuse::budgets::{Budget, Budgets, is_over_budget};
 use crate::fuse::caller::is_runnable;
 use crate::fuse::caller_memory::CallerMemory;
 use crate::fuse::own_calls::this_thread;
 use crate::fuse::thread_state::is_shortage;
-use crate::fuse::{DeviceNumber, open_proc, processes};
+use crate::fuse::{DeviceNumber, open_proc, priority, processes};
 
-/// A look that sleeps after this long is taken for blocked.
+/// A quick look that sleeps after this long is taken for blocked.
 const MAX_LOOK_TIME: Duration = Duration::from_millis(100);
+/// How long the search waits for a process that has exceeded its budget.
+const MAX_WAIT_FOR_WHOLE_LOOK: Duration = Duration::from_millis(300);
 /// A process that has shown nothing this often counts as found, if it can see the mount.
 const MAX_ATTEMPTS: usize = 10;
 
+/// They can have a real-time priority, so they leave half of the cores alone.
+static QUICK_LOOKERS: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 8)));
+
 /// The looks in progress, by process, with their threads and when they began. All searches share it, so a process blocks at most
-/// one thread.
-static LOOKS: Mutex<BTreeMap<u32, (u32, Instant)>> = Mutex::new(BTreeMap::new());
+/// one thread for each kind of look.
+static LOOKS: Mutex<BTreeMap<(u32, Look), (u32, Instant)>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Look {
+    Quick,
+    Whole { user: u32 },
+}
 
 /// Whom to pause.
 pub enum Users {
@@ -40,7 +56,7 @@ pub enum Users {
     AllMappers(HashSet<u64>),
 }
 
-/// One pause's search. Dropping it ends the looks that have yet to begin.
+/// One pause's search. Dropping it ends its looks.
 pub struct Search {
     shared: Arc<Shared>,
     /// The processes that have been listed, and whether each can see the mount.
@@ -50,20 +66,33 @@ pub struct Search {
 struct Shared {
     device: DeviceNumber,
     users: Users,
+    quick_budgets: Budgets,
+    /// It has no limit until the search is dropped.
+    whole_budget: Budget,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    /// The processes whose look has not ended.
-    unknown: VecDeque<u32>,
+    /// In the order of their looks.
+    unknown: Vec<Unknown>,
     found: HashSet<u32>,
-    lookers: usize,
+    /// How many threads take each kind of look.
+    lookers: HashMap<Look, usize>,
+}
+
+/// A process whose look has not ended.
+struct Unknown {
+    process: u32,
+    look: Look,
+    since: Instant,
 }
 
 impl Search {
     pub fn new(device: DeviceNumber, users: Users) -> Self {
-        Self { shared: Arc::new(Shared { device, users, state: Mutex::default() }), listed: HashMap::new() }
+        let (quick_budgets, state) = Default::default();
+        let shared = Shared { device, users, quick_budgets, whole_budget: Budget::unlimited(), state };
+        Self { shared: Arc::new(shared), listed: HashMap::new() }
     }
 
     /// Those that can see the mount come first, since nearly all users are among them.
@@ -83,87 +112,134 @@ impl Search {
         new.sort_by_key(|&process| std::cmp::Reverse((self.listed[&process], process)));
         let state = &mut *self.shared.state.lock();
         state.found.retain(|process| self.listed.contains_key(process));
-        state.unknown.extend(new);
+        let since = Instant::now();
+        state.unknown.extend(new.into_iter().map(|process| Unknown { process, look: Look::Quick, since }));
     }
 
-    /// Returns the processes that count as found, and whether every look has ended or is blocked.
+    /// Returns the processes that count as found, and whether every look has ended, is blocked or has had its time.
     pub fn advance(&self) -> (HashSet<u32>, bool) {
-        let mut blocked = LOOKS.lock().clone();
-        blocked.retain(|_, &mut (thread, began)| began.elapsed() >= MAX_LOOK_TIME && !is_runnable(thread));
-        let state = &mut *self.shared.state.lock();
-        blocked.retain(|process, _| state.unknown.contains(process));
-        let has_ended = blocked.len() >= state.unknown.len();
-        if !has_ended && state.lookers <= blocked.len() {
-            state.lookers += 1;
-            let shared = self.shared.clone();
-            THREADS.run(move || shared.look_at_all());
+        let looks = LOOKS.lock().clone();
+        let mut blocked = looks.clone();
+        blocked.retain(|&(_, look), &mut (thread, began)| {
+            look == Look::Quick && began.elapsed() >= MAX_LOOK_TIME && !is_runnable(thread)
+        });
+        let mut state = self.shared.state.lock();
+        let (mut wanted, mut overdue) = (HashMap::<Look, usize>::new(), Vec::new());
+        let (mut has_ended, mut blocked_lookers) = (true, 0);
+        for &Unknown { process, look, since } in &state.unknown {
+            let is_blocked = blocked.contains_key(&(process, look));
+            let is_overdue = is_blocked || look != Look::Quick && since.elapsed() >= MAX_WAIT_FOR_WHOLE_LOOK;
+            overdue.extend(is_overdue.then_some(process));
+            has_ended &= is_overdue;
+            blocked_lookers += usize::from(is_blocked);
+            wanted.extend((!looks.contains_key(&(process, look))).then_some((look, 1)));
         }
-        let suspects =
-            blocked.into_keys().filter(|&it| self.listed.get(&it) == Some(&true) && !is_own_child(it));
-        (state.found.iter().copied().chain(suspects).collect(), has_ended)
+        wanted.entry(Look::Quick).and_modify(|count| *count = blocked_lookers + *QUICK_LOOKERS);
+        for (look, count) in wanted {
+            let lookers = state.lookers.entry(look).or_default();
+            *lookers += usize::from(*lookers < count && self.start_looker(look));
+        }
+        let mut found = state.found.clone();
+        drop(state);
+        found.extend(
+            overdue.into_iter().filter(|&it| self.listed.get(&it) == Some(&true) && !is_own_child(it)),
+        );
+        (found, has_ended)
+    }
+
+    /// Returns false if no thread can be started.
+    fn start_looker(&self, look: Look) -> bool {
+        let shared = self.shared.clone();
+        if look == Look::Quick {
+            THREADS.run(move || shared.look_at_all(look));
+            return true;
+        }
+        let run = move || {
+            priority::share_cores();
+            shared.look_at_all(look);
+        };
+        std::thread::Builder::new().name("whole-look".into()).spawn(run).is_ok()
     }
 }
 
 impl Drop for Search {
     fn drop(&mut self) {
         self.shared.state.lock().unknown.clear();
+        self.shared.whole_budget.cancel();
     }
 }
 
 impl Shared {
-    fn look_at_all(&self) {
-        while let Some(process) = self.begin_look() {
-            let is_user = self.is_user(process);
+    fn look_at_all(&self, look: Look) {
+        while let Some(process) = self.begin_look(look) {
+            let user = processes::user_of(process).unwrap_or_default();
+            let is_user = match look {
+                Look::Quick => self.quick_budgets.grant(user, |budget| self.is_user(process, budget)),
+                Look::Whole { .. } => self.is_user(process, &self.whole_budget),
+            };
             let state = &mut *self.state.lock();
-            state.unknown.iter().position(|&it| it == process).map(|place| state.unknown.remove(place));
-            state.found.extend(is_user.then_some(process));
-            LOOKS.lock().remove(&process);
+            if let Some(place) = state.unknown.iter().position(|it| (it.process, it.look) == (process, look))
+            {
+                state.unknown.remove(place);
+                let again = Unknown { process, look: Look::Whole { user }, since: Instant::now() };
+                state.unknown.extend(is_user.is_none().then_some(again));
+                state.found.extend((is_user == Some(true)).then_some(process));
+            }
+            LOOKS.lock().remove(&(process, look));
         }
     }
 
-    fn begin_look(&self) -> Option<u32> {
+    fn begin_look(&self, look: Look) -> Option<u32> {
         let (mut state, mut looks) = (self.state.lock(), LOOKS.lock());
-        let next = state.unknown.iter().copied().find(|process| !looks.contains_key(process));
-        looks.extend(next.map(|process| (process, (this_thread(), Instant::now()))));
-        state.lookers -= usize::from(next.is_none());
+        let mut waiting = state.unknown.iter().filter(|it| it.look == look).map(|it| it.process);
+        let next = waiting.find(|&process| !looks.contains_key(&(process, look)));
+        looks.extend(next.map(|process| ((process, look), (this_thread(), Instant::now()))));
+        *state.lookers.entry(look).or_default() -= usize::from(next.is_none());
         next
     }
 
-    fn is_user(&self, process: u32) -> bool {
+    /// `None` if the budget runs out.
+    fn is_user(&self, process: u32, budget: &Budget) -> Option<bool> {
         // A thread that ends or runs `execve` during the look can show nothing, so the look is repeated.
         for thread in std::iter::from_fn(|| live_thread(process)).take(MAX_ATTEMPTS) {
-            match despite_shortage(|| self.is_using(thread)) {
-                Ok(is_using) if is_using || !processes::is_exiting(thread) => return is_using,
+            match despite_shortage(|| self.is_using(thread, budget)) {
+                Ok(is_using) if is_using || !processes::is_exiting(thread) => return Some(is_using),
+                Err(error) if is_over_budget(&error) => return None,
                 // A security module hides it, and forbids tracing it too.
-                Err(error) if error.kind() == ErrorKind::PermissionDenied => return false,
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => return Some(false),
                 _ => {}
             }
         }
-        live_thread(process).is_some() && sees_mount(process, self.device)
+        Some(live_thread(process).is_some() && sees_mount(process, self.device))
     }
 
     /// A file that is mapped and closed meanwhile shows in one of the two looks, in this order.
-    fn is_using(&self, thread: u32) -> io::Result<bool> {
-        let budget = &Budget::unlimited();
-        let mut open =
-            processes::descriptors_on(thread, self.device, budget)?.into_iter().map(|(_, inode)| inode);
-        match &self.users {
-            Users::Holders(inodes) => return Ok(open.any(|it| inodes.contains(&it))),
-            Users::Readers(inodes) | Users::AllMappers(inodes) if open.any(|it| inodes.contains(&it)) => {
-                return Ok(true);
+    fn is_using(&self, thread: u32, budget: &Budget) -> io::Result<bool> {
+        let is_wanted = |inode| match &self.users {
+            Users::Readers(all) | Users::Holders(all) | Users::AllMappers(all) => all.contains(&inode),
+            Users::Writers(wanted) => inode == *wanted,
+        };
+        let open = processes::descriptors_on(thread, self.device, budget);
+        let (has_open, memory) =
+            (open.map(|it| it.into_iter().any(|it| is_wanted(it.1))), CallerMemory::new(thread));
+        match (&self.users, has_open) {
+            (Users::Holders(_), has_open) => has_open,
+            // A process with too many descriptors may still be found by its mappings.
+            (_, Err(error)) if !is_over_budget(&error) => Err(error),
+            (Users::Writers(_), has_open) => {
+                if has_open.unwrap_or(true) {
+                    // Unlike `maps` since Linux 6.17, this file waits for an `mmap` that is under way.
+                    _ = open_proc(thread, "cmdline")?.read(&mut [0])?;
+                }
+                memory.can_store_to_file(self.device, budget, is_wanted)
             }
-            // Unlike `maps` since Linux 6.17, this file waits for an `mmap` that is under way.
-            Users::Writers(wanted) if open.any(|it| it == *wanted) => {
-                _ = open_proc(thread, "cmdline")?.read(&mut [0])?
+            (_, Ok(true)) => Ok(true),
+            (Users::Readers(_), has_open) => {
+                Ok(memory.maps_file(self.device, budget, is_wanted)? || has_open?)
             }
-            _ => {}
-        }
-        let memory = CallerMemory::new(thread);
-        match &self.users {
-            Users::Readers(inodes) => memory.maps_file(self.device, budget, |it| inodes.contains(&it)),
-            Users::Writers(wanted) => memory.can_store_to_file(self.device, budget, |it| it == *wanted),
-            Users::AllMappers(_) => memory.maps_file(self.device, budget, |_| true),
-            Users::Holders(_) => Ok(false),
+            (Users::AllMappers(inodes), has_open) => {
+                Ok(memory.maps_file(self.device, budget, |_| true)? || !inodes.is_empty() && has_open?)
+            }
         }
     }
 }
