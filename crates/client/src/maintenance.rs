@@ -52,7 +52,10 @@ impl Core {
     /// Acts once on each session lease that is about to run out by this host's clock.
     fn drop_pages_of_expired_sessions(&self) {
         for session in self.sessions.all().iter().filter(|session| session.take_expiry()) {
-            for inode in self.inodes.of(session.volume) {
+            // A drop of modified pages keeps its thread until the host is back, so those come last.
+            let mut inodes = self.inodes.of(session.volume);
+            inodes.sort_by_cached_key(|inode| inode.state.lock().may_have_modified_pages());
+            for inode in inodes {
                 inode.state.lock().drop_pages(true);
                 self.inodes.invalidator.mark_expired(inode.id);
             }

@@ -483,6 +483,10 @@ impl Workers {
         match answer {
             Ok(Some(answer)) => self.device.reply(header.unique, Ok(&answer.parts())),
             Ok(None) => {}
+            // A write-back has no inode lock to keep, and thousands can fail in a row. A hidden caller's write gets `EACCES`.
+            Err(errno) if header.opcode == opcode::WRITE && part.is_none() && errno != Errno::ACCESS => {
+                self.fail(header, errno)
+            }
             Err(errno) => {
                 let write = part.filter(Part::is_write);
                 self.refuse(header, write.map_or(errno, |write| self.adapter.error_for_write(&write, errno)));
@@ -516,7 +520,10 @@ impl Workers {
     }
 
     fn refuse(&self, request: InHeader, errno: Errno) {
-        let errno = self.adapter.prepare_refusal(request, errno, &|| !self.calls.is_closed());
+        self.fail(request, self.adapter.prepare_refusal(request, errno, &|| !self.calls.is_closed()));
+    }
+
+    fn fail(&self, request: InHeader, errno: Errno) {
         self.calls.metrics.failed(errno);
         self.device.reply(request.unique, Err(errno));
     }

@@ -30,7 +30,6 @@ pub(crate) struct Invalidator {
     /// See [`crate::Client::on_held_write_back`].
     pub drop_other_pages: OnceLock<Box<DropOtherPages>>,
     unfinished: Mutex<HashMap<InodeId, Drops>>,
-    finished: Condvar,
     pool: Arc<ThreadPool>,
 }
 
@@ -46,6 +45,7 @@ struct Drops {
     is_stale: bool,
     /// When their session was found to be running out, until that has been [reported](Invalidator::take_overdue).
     expired_at: Option<Moment>,
+    finished: Arc<Condvar>,
 }
 
 impl Default for Invalidator {
@@ -57,7 +57,6 @@ impl Default for Invalidator {
             await_write_backs: OnceLock::new(),
             drop_other_pages: OnceLock::new(),
             unfinished: Mutex::default(),
-            finished: Condvar::new(),
             pool: ThreadPool::new("invalidation", THREADS),
         }
     }
@@ -118,11 +117,8 @@ impl Invalidator {
     /// One round of an interruptible wait for the file's drops. The caller tests its condition again.
     pub fn wait_for_drop(&self, inode: InodeId) -> Result<()> {
         let mut unfinished = self.unfinished.lock();
-        if unfinished.contains_key(&inode) {
-            interrupt::wait(&self.finished, &mut unfinished)
-        } else {
-            Ok(())
-        }
+        let finished = unfinished.get(&inode).map(|drops| drops.finished.clone());
+        finished.map_or(Ok(()), |finished| interrupt::wait(&finished, &mut unfinished))
     }
 
     pub fn drop_pages(self: &Arc<Self>, inode: InodeId, is_stale: bool) {
@@ -147,8 +143,7 @@ impl Invalidator {
         if let Entry::Occupied(mut drops) = self.unfinished.lock().entry(inode) {
             drops.get_mut().count -= 1;
             if drops.get().count == 0 {
-                drops.remove();
-                self.finished.notify_all();
+                drops.remove().finished.notify_all();
             }
         }
     }

@@ -15,7 +15,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel, sync_channel}
 use std::time::{Duration, Instant};
 
 use catena_client::{InodeId, Kind};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use rustix::io::{Errno, Result};
 use rustix::pipe::{SpliceFlags, splice};
 
@@ -35,6 +35,8 @@ const BURST: Duration = Duration::from_millis(500);
 /// A file is not used again after this long without a job, and its thread closes it after twice as long.
 const MAX_IDLE: Duration = Duration::from_millis(500);
 const MAX_IDLE_FILES: usize = 64;
+/// Each write-back whose pages are being kept takes a second thread and a pipe, and polls. A thousand can come at once.
+const MAX_KEEPING: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLLS: usize = 400;
 const WRITE_AND_WAIT: u32 =
@@ -47,6 +49,9 @@ pub struct OwnFiles {
     idle: Mutex<Vec<OwnFile>>,
     /// For each kind of [`Pin`], when the splices so far will have had no more than their share of the time.
     paid_at: Mutex<[Option<Instant>; 3]>,
+    /// How many write-backs' pages are being kept.
+    keeping: Mutex<usize>,
+    has_kept: Condvar,
     /// No request is received during a handover, so nothing may wait for a job then.
     pub is_quiescing: AtomicBool,
 }
@@ -86,6 +91,17 @@ enum Job {
 }
 
 impl OwnFiles {
+    fn in_turn<T>(&self, keep: impl FnOnce() -> T) -> T {
+        let mut keeping = self.keeping.lock();
+        self.has_kept.wait_while(&mut keeping, |count| *count >= MAX_KEEPING);
+        *keeping += 1;
+        drop(keeping);
+        let outcome = keep();
+        *self.keeping.lock() -= 1;
+        self.has_kept.notify_one();
+        outcome
+    }
+
     /// Waits for something that needs a further request to be received. Gives up at a handover.
     pub fn wait<T>(&self, answer: &Receiver<T>) -> Option<T> {
         self.wait_at_most(MAX_POLLS, answer)
@@ -183,6 +199,10 @@ impl Adapter {
 
     /// Keeps the pages of which `written` is being written back, and which the kernel therefore cannot drop.
     pub(super) fn keep_pages(&self, node: u64, offset: u64, written: &[u8], pin: Pin) -> Option<()> {
+        self.own_files.in_turn(|| self.splice_pages(node, offset, written, pin))
+    }
+
+    fn splice_pages(&self, node: u64, offset: u64, written: &[u8], pin: Pin) -> Option<()> {
         let (files, inode, began) = (&self.own_files, self.nodes.inode(node), Instant::now());
         let open_file = files.take_idle(node);
         let pin = open_file.as_ref().map_or(pin, |file| pin.max(file.pin));

@@ -5,12 +5,42 @@
 //! `/proc/locks` omits the holders that are outside the mount's PID namespace. Those are hidden callers, which can neither
 //! open a file of a live tree nor use its descriptor.
 
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+
 use super::{DeviceNumber, own_mount};
+
+static READS: SharedReads = SharedReads::new();
+
+/// Each read of `/proc/locks` stops all locking on the machine for tens of milliseconds, and hundreds of write-backs can need one at
+/// once. So one read runs at a time, and serves all the callers that came before it began.
+struct SharedReads {
+    next: Mutex<Option<Arc<OnceLock<Option<String>>>>>,
+    turn: Mutex<()>,
+}
+
+impl SharedReads {
+    const fn new() -> Self {
+        Self { next: Mutex::new(None), turn: Mutex::new(()) }
+    }
+
+    fn read(&self, read: impl FnOnce() -> Option<String>) -> Arc<OnceLock<Option<String>>> {
+        let shared = self.next.lock().get_or_insert_default().clone();
+        shared.get_or_init(|| {
+            let _turn = self.turn.lock();
+            *self.next.lock() = None;
+            read()
+        });
+        shared
+    }
+}
 
 /// False only if this mount's file with that inode number has no lease.
 pub fn may_have_lease(inode: u64) -> bool {
     let Ok(device) = own_mount::number() else { return true };
-    std::fs::read_to_string("/proc/locks").map_or(true, |locks| lists_lease(&locks, device, inode))
+    let locks = READS.read(|| std::fs::read_to_string("/proc/locks").ok());
+    locks.wait().as_ref().is_none_or(|locks| lists_lease(locks, device, inode))
 }
 
 fn lists_lease(locks: &str, device: DeviceNumber, inode: u64) -> bool {
@@ -21,6 +51,27 @@ fn lists_lease(locks: &str, device: DeviceNumber, inode: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_callers_that_come_during_a_read_share_the_next() {
+        let (reads, count) = (SharedReads::new(), Mutex::new(0));
+        let read = || {
+            *count.lock() += 1;
+            Some("later".to_string())
+        };
+        std::thread::scope(|scope| {
+            reads.read(|| {
+                for _ in 0..8 {
+                    scope.spawn(|| assert_eq!(reads.read(read).wait().as_deref(), Some("later")));
+                }
+                while reads.next.lock().as_ref().map(Arc::strong_count) != Some(9) {
+                    std::thread::yield_now();
+                }
+                Some("earlier".into())
+            });
+        });
+        assert_eq!(*count.lock(), 1);
+    }
 
     #[test]
     fn only_a_lease_on_the_same_inode_counts() {

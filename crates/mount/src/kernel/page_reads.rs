@@ -14,7 +14,7 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{RecvTimeoutError, sync_channel};
+use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ use rustix::io::{Errno, Result};
 
 use crate::fuse::Device;
 
-/// How often a drop that has not finished looks for a read that may have stopped it.
+/// How often a drop looks for a read that may have stopped it, once one has begun.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const INTERRUPT_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a change waits for a read, which may be waiting for a write-back that needs the change's memory. It doubles
@@ -54,6 +54,20 @@ struct Table {
     reads: Vec<Entry>,
     changes: Vec<Entry>,
     latest: u64,
+    /// The drops that no read can have stopped yet. Thousands can wait for write-backs at once, so they must not poll.
+    sleeping_drops: Vec<SleepingDrop>,
+}
+
+struct SleepingDrop {
+    node: u64,
+    number: u64,
+    wake: SyncSender<DropEvent>,
+}
+
+#[derive(PartialEq)]
+enum DropEvent {
+    ReadBegan,
+    Finished,
 }
 
 struct Entry {
@@ -77,6 +91,12 @@ pub struct ReadWait<'read> {
 }
 
 impl Table {
+    fn add_sleeping_drop(&mut self, node: u64, wake: SyncSender<DropEvent>) -> u64 {
+        self.latest += 1;
+        self.sleeping_drops.push(SleepingDrop { node, number: self.latest, wake });
+        self.latest
+    }
+
     fn new_entry(&mut self, inode: InodeId, node: u64, bytes: &Range<u64>, patience: Duration) -> Entry {
         self.latest += 1;
         Entry {
@@ -171,6 +191,9 @@ impl PageReads {
             let entry = table.new_entry(inode, node, &bytes, patience);
             let number = entry.number;
             table.reads.push(entry);
+            for SleepingDrop { wake, .. } in table.sleeping_drops.extract_if(.., |it| it.node == node) {
+                let _ = wake.send(DropEvent::ReadBegan);
+            }
             let is_awaited = |change: &Entry| change.precedes(number, inode, &bytes);
             let mut has_passed = false;
             while !has_passed && table.changes.iter().any(is_awaited) && !wait.interrupt.is_raised() {
@@ -205,20 +228,27 @@ impl PageReads {
 
     /// Drops the pages from `reached` to `end`, and raises `reached` as it goes.
     fn try_to_drop(&self, device: &Arc<Device>, node: u64, reached: &Arc<AtomicU64>, end: u64) -> bool {
+        // Each of the two events is sent once at most.
+        let (finish, events) = sync_channel(2);
+        let number = self.table.lock().add_sleeping_drop(node, finish.clone());
         let (bytes, (gaps, latest)) = (reached.load(Relaxed)..end, self.gaps(node));
         let gaps = gaps.into_iter().map(|gap| gap.start.max(bytes.start)..gap.end.min(bytes.end));
         let gaps = Vec::from_iter(gaps.filter(|gap| !gap.is_empty()));
-        let (is_replaced, (finish, finished)) = (Arc::new(AtomicBool::new(false)), sync_channel(1));
+        let is_replaced = Arc::new(AtomicBool::new(false));
         let (device, stops, reached) = (device.clone(), is_replaced.clone(), reached.clone());
         let attempt = move || {
             for gap in gaps.into_iter().take_while(|_| !stops.load(Relaxed)) {
                 device.drop_some_pages(node, gap.clone());
                 reached.fetch_max(gap.end, Relaxed);
             }
-            let _ = finish.send(());
+            let _ = finish.send(DropEvent::Finished);
         };
         DROP_THREADS.run(attempt);
-        while finished.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        if events.recv() != Ok(DropEvent::ReadBegan) {
+            self.table.lock().sleeping_drops.retain(|it| it.number != number);
+            return true;
+        }
+        while events.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
             if self.table.lock().reads.iter().any(|read| read.node == node && read.number > latest) {
                 is_replaced.store(true, Relaxed);
                 return false;
