@@ -25,6 +25,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     metric,
     read_file,
@@ -95,6 +96,35 @@ def test_a_pause_is_logged_and_counted_and_spares_other_processes(lab: Lab) -> N
     expect_to_wait_until_the_thaw(lab, mapper)
     expect(f"process {mapper.pid} is paused" in lab.log("mount-0"), "the pause is not logged")
     expect(eventually(lambda: pauses(lab) > 0), "the pause is not counted")
+
+
+def load_through_an_overlay(lab: Lab, layer: Path) -> None:
+    def prepare() -> Callable[[], bytes]:
+        mapping = Mapping(os.open(merged / "array", os.O_RDONLY), LAST + PAGE, writable=False)
+        return lambda: mapping.try_load(LAST // 2 + 8, len(NEW))
+
+    lab.up()
+    (merged := lab.scratch / "merged").mkdir()
+    (empty := lab.scratch / "empty").mkdir()
+    checked(libc.mount(b"none", bytes(merged), b"overlay", 0, f"lowerdir={empty}:{layer}".encode()))
+    write_file(lab.path(1, "array"), OLD, LAST)
+    reader, _storer = Worker(prepare), behind_modified_pages(lab)
+    assert reader.ask() == bytes(len(NEW))
+    overwrite_behind_a_frozen_mount(lab)
+    # A load can also wait because a drop happens to have its page locked.
+    expect(is_paused(reader.pid), "the process is not paused")
+    found = reader.ask(seconds=1)
+    expect(found is HUNG, f"after another host's synced write, the mapping gives {found!r}")
+
+
+def test_a_mapping_through_an_overlay_gives_no_old_bytes(lab: Lab) -> None:
+    load_through_an_overlay(lab, lab.path(0))
+
+
+@known_issue("mapping-through-an-overlay-stays-stale")
+def test_a_mapping_through_an_overlay_on_a_symbolic_link_gives_no_old_bytes(lab: Lab) -> None:
+    (link := lab.scratch / "link").symlink_to(lab.path(0))
+    load_through_an_overlay(lab, link)
 
 
 def test_sendfile_gives_no_old_bytes_to_a_process_that_has_no_mapping(lab: Lab) -> None:

@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::DeviceNumber;
 use super::budgets::Budget;
 use super::caller::{self, SystemCall};
 use super::compat::Width;
@@ -214,31 +215,35 @@ impl CallerMemory {
         outcome.ok_or(Errno::SRCH.into())
     }
 
-    /// Offers the inode of each mapping on this device, until one is wanted.
+    /// Offers the device and the inode of each mapping on these devices, until one is wanted.
     pub fn maps_file(
         &self,
-        device: super::DeviceNumber,
+        devices: &[DeviceNumber],
         budget: &Budget,
-        mut is_wanted: impl FnMut(u64) -> bool,
+        mut is_wanted: impl FnMut(DeviceNumber, u64) -> bool,
     ) -> io::Result<bool> {
-        let device = device.as_in_proc();
+        let names = Vec::from_iter(devices.iter().map(|&device| (device, device.as_in_proc())));
         self.any_mapping_within(budget, |line| {
-            let mut words = line.split(' ');
-            words.nth(3) == Some(&device)
-                && words.next().and_then(|it| it.parse().ok()).is_some_and(&mut is_wanted)
+            let mut words = line.split(' ').skip(3);
+            let device = words.next().and_then(|word| names.iter().find(|(_, name)| name == word));
+            let inode = words.next().and_then(|word| word.parse().ok());
+            device.zip(inode).is_some_and(|(&(device, _), inode)| is_wanted(device, inode))
         })
     }
 
     /// The same for the mappings that can store to their file, now or after `mprotect`.
     pub fn can_store_to_file(
         &self,
-        device: super::DeviceNumber,
+        devices: &[DeviceNumber],
         budget: &Budget,
-        mut is_wanted: impl FnMut(u64) -> bool,
+        mut is_wanted: impl FnMut(DeviceNumber, u64) -> bool,
     ) -> io::Result<bool> {
-        let device = device.as_in_proc();
+        let names = Vec::from_iter(devices.iter().map(|&device| (device, device.as_in_proc())));
         self.any_mapping_within(budget, |line| {
-            mapping_in(line, &device).is_some_and(|(at, inode)| !self.is_read_only(at) && is_wanted(inode))
+            names.iter().any(|(device, name)| {
+                mapping_in(line, name)
+                    .is_some_and(|(at, inode)| !self.is_read_only(at) && is_wanted(*device, inode))
+            })
         })
     }
 

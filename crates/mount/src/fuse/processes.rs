@@ -95,7 +95,7 @@ pub fn mappable_files(thread: u32, budget: &Budget) -> io::Result<HashSet<u64>> 
     // A file that is mapped and closed meanwhile shows in one of the two, in this order.
     let mut files =
         HashSet::from_iter(descriptors_of(thread, budget)?.into_iter().filter(is_writable).map(|it| it.1));
-    CallerMemory::new(thread).can_store_to_file(own_mount::number()?, budget, |inode| {
+    CallerMemory::new(thread).can_store_to_file(&[own_mount::number()?], budget, |_, inode| {
         files.insert(inode);
         false
     })?;

@@ -11,6 +11,7 @@
 
 mod hold;
 mod late_sizes;
+mod overlays;
 mod search;
 
 use std::collections::HashMap;

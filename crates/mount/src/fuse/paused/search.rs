@@ -7,6 +7,7 @@
 //! Invariant: no process delays the search for long. One whose look is blocked or slow counts as found until that look ends, if it can
 //! see the mount.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
@@ -15,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::{POLL_INTERVAL, THREADS};
+use super::{POLL_INTERVAL, THREADS, overlays};
 use crate::fuse::budgets::{Budget, Budgets, is_over_budget};
 use crate::fuse::caller::is_runnable;
 use crate::fuse::caller_memory::CallerMemory;
@@ -66,6 +67,8 @@ pub struct Search {
 struct Shared {
     device: DeviceNumber,
     users: Users,
+    /// The [overlays] above the mount that some process can see.
+    overlays: Mutex<Vec<DeviceNumber>>,
     quick_budgets: Budgets,
     /// It has no limit until the search is dropped.
     whole_budget: Budget,
@@ -90,8 +93,9 @@ struct Unknown {
 
 impl Search {
     pub fn new(device: DeviceNumber, users: Users) -> Self {
-        let (quick_budgets, state) = Default::default();
-        let shared = Shared { device, users, quick_budgets, whole_budget: Budget::unlimited(), state };
+        let (overlays, quick_budgets, state) = Default::default();
+        let shared =
+            Shared { device, users, overlays, quick_budgets, whole_budget: Budget::unlimited(), state };
         Self { shared: Arc::new(shared), listed: HashMap::new() }
     }
 
@@ -104,9 +108,11 @@ impl Search {
         let mut new = Vec::from_iter(all.into_iter().filter(|process| !self.listed.contains_key(process)));
         new.retain(|&process| process != std::process::id());
         let mut namespaces = HashMap::new();
+        let own_points =
+            LazyCell::new(|| overlays::mount_points(&mounts_of(std::process::id()), self.shared.device));
         for &process in &new {
             let namespace = std::fs::metadata(format!("/proc/{process}/ns/mnt")).map(|it| it.ino()).ok();
-            let sees_mount = || sees_mount(process, self.shared.device);
+            let sees_mount = || self.shared.read_mounts_of(process, &own_points);
             self.listed.insert(process, *namespaces.entry(namespace).or_insert_with(sees_mount));
         }
         new.sort_by_key(|&process| std::cmp::Reverse((self.listed[&process], process)));
@@ -170,6 +176,17 @@ impl Drop for Search {
 }
 
 impl Shared {
+    /// Records the process's overlays above the mount. Returns whether it can see the mount, or one of those.
+    fn read_mounts_of(&self, process: u32, own_points: &[String]) -> bool {
+        let mounts = mounts_of(process);
+        let its_points = overlays::mount_points(&mounts, self.device);
+        let found = overlays::above(&mounts, &[&its_points, own_points].concat());
+        let known = &mut *self.overlays.lock();
+        known.retain(|overlay| !found.contains(overlay));
+        known.extend(&found);
+        !(its_points.is_empty() && found.is_empty())
+    }
+
     fn look_at_all(&self, look: Look) {
         while let Some(process) = self.begin_look(look) {
             let user = processes::user_of(process).unwrap_or_default();
@@ -219,6 +236,8 @@ impl Shared {
             Users::Readers(all) | Users::Holders(all) | Users::AllMappers(all) => all.contains(&inode),
             Users::Writers(wanted) => inode == *wanted,
         };
+        let devices = [&[self.device], &self.overlays.lock()[..]].concat();
+        let is_mapped = |device, inode| device != self.device || is_wanted(inode);
         let open = processes::descriptors_on(thread, self.device, budget);
         let (has_open, memory) =
             (open.map(|it| it.into_iter().any(|it| is_wanted(it.1))), CallerMemory::new(thread));
@@ -231,14 +250,12 @@ impl Shared {
                     // Unlike `maps` since Linux 6.17, this file waits for an `mmap` that is under way.
                     _ = open_proc(thread, "cmdline")?.read(&mut [0])?;
                 }
-                memory.can_store_to_file(self.device, budget, is_wanted)
+                memory.can_store_to_file(&devices, budget, is_mapped)
             }
             (_, Ok(true)) => Ok(true),
-            (Users::Readers(_), has_open) => {
-                Ok(memory.maps_file(self.device, budget, is_wanted)? || has_open?)
-            }
+            (Users::Readers(_), has_open) => Ok(memory.maps_file(&devices, budget, is_mapped)? || has_open?),
             (Users::AllMappers(inodes), has_open) => {
-                Ok(memory.maps_file(self.device, budget, |_| true)? || !inodes.is_empty() && has_open?)
+                Ok(memory.maps_file(&devices, budget, |_, _| true)? || !inodes.is_empty() && has_open?)
             }
         }
     }
@@ -259,10 +276,13 @@ pub fn threads_of(process: u32) -> Vec<u32> {
     despite_shortage(|| processes::numbers_in(&format!("/proc/{process}/task"))).unwrap_or_default()
 }
 
-pub fn sees_mount(process: u32, DeviceNumber(major, minor): DeviceNumber) -> bool {
+pub fn sees_mount(process: u32, device: DeviceNumber) -> bool {
+    !overlays::mount_points(&mounts_of(process), device).is_empty()
+}
+
+fn mounts_of(process: u32) -> String {
     let mounts = despite_shortage(|| std::fs::read(format!("/proc/{process}/mountinfo"))).unwrap_or_default();
-    let device = format!("{major}:{minor}");
-    String::from_utf8_lossy(&mounts).lines().any(|line| line.split(' ').nth(2) == Some(&device))
+    String::from_utf8_lossy(&mounts).into_owned()
 }
 
 /// Waits out a shortage of descriptors or memory, which says nothing about the process in question.
