@@ -23,6 +23,7 @@ from harness import (
     checked,
     eventually,
     expect,
+    freeze,
     in_process,
     in_thread,
     known_issue,
@@ -263,6 +264,32 @@ def test_no_pause_outlives_the_process_that_began_it(lab: Lab, is_debugged: bool
     expect(is_paused(mapper.pid), "the process is not paused")
     os.kill(supervisor, signal.SIGKILL)
     expect(eventually(lambda: not is_paused(mapper.pid)), "the pause outlives the supervisor")
+
+
+def test_a_suspended_job_stays_suspended_when_both_of_the_mounts_processes_pause_it(lab: Lab) -> None:
+    def prepare() -> Callable[[], None]:
+        Mapping(os.open(lab.path(0, "array"), os.O_RDWR), PAGE).store(0, b"x")
+        return lambda: None
+
+    def await_pause(reason: str) -> None:
+        wait_until(lambda: f"process {job.pid} is paused, because {reason}" in lab.log("mount-0"), reason)
+
+    lab.up()
+    write_file(lab.path(1, "array"), OLD)
+    job = Worker(prepare)
+    freeze(job.pid)
+    assert job.ask(seconds=0) is HUNG
+    lab.do("cut", "mount-0")
+    lab.signal(signal.SIGSTOP, "mount-0")
+    await_pause("the serving process is not running")
+    write_file(lab.path(1, "array"), NEW)  # This returns once the lease has ended.
+    lab.signal(signal.SIGCONT, "mount-0")
+    await_pause("this host's lease is ending")
+    lab.do("heal", "mount-0")
+    wait_until(lambda: lab.log("mount-0").count("a pause of processes has ended") >= 2, "both pauses end")
+    expect(job.answer(1) is HUNG, "the job runs again")
+    os.kill(job.pid, signal.SIGCONT)
+    expect(job.answer() is None, "the job cannot be resumed")
 
 
 def test_a_paused_process_can_be_killed(lab: Lab) -> None:

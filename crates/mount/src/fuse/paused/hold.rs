@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use super::search::threads_of;
 use super::{POLL_INTERVAL, THREADS, WATCH_INTERVAL};
+use crate::fuse::ProcessorUse;
 use crate::fuse::caller::{is_own_thread, is_runnable};
 use crate::fuse::own_calls::this_thread;
 use crate::fuse::processes::{is_exiting, status_field};
@@ -26,6 +27,8 @@ const MAX_SEIZE_TIME: Duration = Duration::from_millis(100);
 /// A thread that has been told to stop runs no more code of its own, even if it gets no core for long. It is awaited for this long
 /// only so that a child which it is creating is found at once, and not by the next search.
 const MAX_WAIT_FOR_STOP: Duration = Duration::from_millis(100);
+/// Far more processor time than that takes.
+const MAX_TIME_TO_STOP_AGAIN: Duration = Duration::from_micros(500);
 /// A thread is refused for a moment while its last tracer is ending.
 const MAX_REFUSALS: u32 = 20;
 /// The `libc` crate lacks this command of `fcntl`.
@@ -42,6 +45,8 @@ pub struct Hold {
     _tracer: Sender<()>,
     /// Once the process has had `SIGSTOP`.
     resumer: Mutex<Option<Resumer>>,
+    /// How long the process had run when it was last seen to be suspended.
+    suspended_after: Mutex<Option<Duration>>,
 }
 
 #[derive(Default)]
@@ -79,7 +84,7 @@ impl Hold {
         if tracer.spawn(move || trace(process, &shared, &ended)).is_err() {
             tracing.lock().has_failed = true;
         }
-        Self { process, tracing, _tracer, resumer: Mutex::default() }
+        Self { process, tracing, _tracer, resumer: Mutex::default(), suspended_after: Mutex::default() }
     }
 
     /// Returns whether no thread of the process can run its own code.
@@ -94,7 +99,20 @@ impl Hold {
         }
         drop(tracing);
         // A process that somebody else has stopped must not get `SIGCONT`.
-        state.is_none_or(|state| state == 'T') || self.stop()
+        state.is_none_or(|state| self.is_suspended(state)) || self.stop()
+    }
+
+    /// Whether a signal has stopped the process. The mount's other process, or another mount, may be tracing it too.
+    fn is_suspended(&self, state: char) -> bool {
+        let run_time = || ProcessorUse::of(format!("/proc/{}", self.process).as_ref()).map(|it| it.run_time);
+        let suspended_after = &mut *self.suspended_after.lock();
+        if state == 'T' || state == 't' && has_unread_group_stop(self.process) {
+            *suspended_after = run_time();
+            return true;
+        }
+        // When a tracer comes or goes, the process is woken, and stops again before it runs its own code.
+        matches!(state, 'R' | 't')
+            && suspended_after.zip(run_time()).is_some_and(|(then, now)| now < then + MAX_TIME_TO_STOP_AGAIN)
     }
 
     /// This is repeated, since anyone may have sent `SIGCONT` meanwhile.
@@ -194,6 +212,15 @@ fn seize(thread: u32, tracing: &Mutex<Tracing>) -> bool {
 /// The letter that `ps` shows: `t` in a tracer's stop, and `T` after `SIGSTOP`.
 pub fn state_of(process: u32) -> Option<char> {
     status_field(process, "State:")?.chars().next()
+}
+
+/// Whether the process's tracer has been told that a signal has stopped it, and has left that report unread, as a pause does.
+fn has_unread_group_stop(process: u32) -> bool {
+    let stat = std::fs::read(format!("/proc/{process}/task/{process}/stat")).unwrap_or_default();
+    let stat = String::from_utf8_lossy(&stat);
+    let exit_code =
+        stat.rsplit_once(')').and_then(|(_, rest)| rest.split_whitespace().nth(49)?.parse::<i32>().ok());
+    exit_code.is_some_and(|code| code >> 8 == libc::PTRACE_EVENT_STOP && code & 0xff != libc::SIGTRAP)
 }
 
 impl Resumer {
