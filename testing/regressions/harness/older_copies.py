@@ -114,13 +114,17 @@ def diverge(lab: Lab, name: str) -> str:
     return spare
 
 
-def bring_back_diverged(lab: Lab, name: str, *servers: str) -> None:
-    """Starts the servers, and waits until their copies of the file's chain await the operator's decision."""
+def bring_back_diverged(lab: Lab, name: str, *servers: str, has_proof: bool = True) -> None:
+    """Starts the servers, and waits until their copies of the file's chain await the operator's decision.
+
+    Without `has_proof`, their drives may have lost the record of the commit, and show the write only as staged.
+    """
     chain = lab.chain(name)["chain"]
     lab.each("start", *servers)
 
     def are_preserved() -> bool:
-        chains = lab.status()["rolled_back"]
+        status = lab.status()
+        chains = status["rolled_back"] + ([] if has_proof else status["possibly_diverged"])
         return any(it["chain"] == chain and len(it["preserved_on"]) == len(servers) for it in chains)
 
     wait_until(are_preserved, "the returned copies are preserved")
