@@ -175,3 +175,7 @@ Three of the seven were tests that one change had outdated, in suites that had n
 
 **The random fault test has a false alarm that is not mended.** On an overloaded debug build, a reader listed a snapshot's directory, and the snapshot was then deleted and taken again under the same name.
 The reader's `open` of a listed file rightly gave `ENOENT`, which the check reports. It should judge that answer against the new snapshot's contents.
+
+`6e635d91` had 3,225 passes and 1 failure: the test of a fenced write that only the trusted copy had staged, after a power cut. The cut took the drives' record of the fence's commit.
+The manager preserved both returning copies, and rightly listed the chain under `possibly_diverged`, but the test waited for it under `rolled_back`. That case now accepts either.
+It passed 30 runs beside busy loops, none of which met that order. With the servers frozen just before the cut, 3 of 30 more runs met it, and all 30 passed.
