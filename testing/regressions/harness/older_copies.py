@@ -117,7 +117,7 @@ def diverge(lab: Lab, name: str) -> str:
 def bring_back_diverged(lab: Lab, name: str, *servers: str, has_proof: bool = True) -> None:
     """Starts the servers, and waits until their copies of the file's chain await the operator's decision.
 
-    Without `has_proof`, their drives may have lost the record of the commit, and show the write only as staged.
+    Without `has_proof`, their drives may have lost the commit, and show the write only as staged.
     """
     chain = lab.chain(name)["chain"]
     lab.each("start", *servers)
