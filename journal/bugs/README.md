@@ -240,6 +240,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The margin hid a full cluster from a small save](margin-hid-a-full-cluster-from-a-save.md) | lost data |
 | [The members that noticed a lost write were evicted](member-that-noticed-a-lost-write-was-evicted.md) | lost data |
 | [Meta expired healthy hosts whose renewals were waiting in its own inbox](meta-blamed-hosts-for-its-own-backlog.md) | lost data |
+| [Meta ignored a mapper that had heard of a new format level first](meta-ignored-a-mapper-while-finalising.md) | lost data |
 | [A mistyped address of etcd became a local directory](mistyped-etcd-address-became-a-directory.md) | lost data |
 | [A move left both of a chain's copies on one server](move-left-both-copies-on-one-server.md) | lost data |
 | [A neighbour's lock lets a program that has lost its own lock truncate the file](neighbours-lock-admits-a-late-truncate.md) | lost data |

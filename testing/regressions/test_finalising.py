@@ -1,6 +1,7 @@
 """What began before an upgrade was finalised gets the new format level's protection afterwards."""
 
 import fcntl
+import json
 import os
 
 from harness import (
@@ -28,6 +29,10 @@ def start_unfinalised(lab: Lab) -> None:
     lab.binary = new
     for node in "manager-0", "meta-0", *lab.servers(), "mount-0", "mount-1":
         lab.do("upgrade", node, "--binary", new)
+
+
+def format_level(lab: Lab) -> int:
+    return json.loads(lab.admin("upgrade status", "--json").stdout)["format_level"]
 
 
 def finalise(lab: Lab) -> None:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import PAGE, Lab, Mapping, attempt, expect, known_issue, read_file, wait_until, write_file
-from test_finalising import finalise, start_unfinalised
+from test_finalising import finalise, format_level, start_unfinalised
 from test_incomplete_snapshots import omissions
 from test_lost_locks import is_eio, partition
 from test_mapped_stores import opened
@@ -181,14 +181,24 @@ def test_other_hosts_hear_of_the_stores_that_a_returning_host_drops(lab: Lab, is
     expect(is_eio(moved) or read_file(final, 0, 6) == b"stored", "the file is published without the stores")
 
 
-def test_a_mapping_from_before_finalising_is_saved_by_a_rename(lab: Lab) -> None:
+# A node asks for the format level every 2 s. A host then registers its mappings, with no page read.
+LEVEL_HEARD_SECONDS = 5
+
+
+@pytest.mark.parametrize("meta_hears", ["at any time", "after the host"])
+def test_a_mapping_from_before_finalising_is_saved_by_a_rename(lab: Lab, meta_hears: str) -> None:
     start_unfinalised(lab)
     mapping = mapped_shard(lab, "draft")
     mapping.sync()
+    if meta_hears == "after the host":
+        lab.do("cut", "meta-0", "--from", "manager-0")
+        lab.spawn(lab.binary, "upgrade", "finalise", lab.directory)
+        wait_until(lambda: format_level(lab) == 8, "the manager has raised the level", 60)
+        time.sleep(LEVEL_HEARD_SECONDS)
+        lab.do("heal", "meta-0")
     finalise(lab)
 
-    # Its host hears of the level within a second, and registers with no page read.
-    time.sleep(5)
+    time.sleep(LEVEL_HEARD_SECONDS)
     mapping.store(0, b"second")
     os.rename(lab.path(1, "draft"), lab.path(1, "final"))
     lab.kill("mount-0")

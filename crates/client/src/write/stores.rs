@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use catena_types::{Feature, InodeId, Moment};
+use catena_types::{InodeId, Moment};
 use catena_wire::meta::{AfterCommit, LeaseMode, LockKind, MappingReport, Operation, Want};
 use rustix::io::Errno;
 
@@ -323,7 +323,7 @@ impl Core {
     pub fn report_mapping(&self, inode: &Inode, report: MappingReport) -> Result<bool> {
         // The level comes with the table.
         inode.session.wait_for_table()?;
-        let is_allowed = self.io.chunks.format_level().allows(Feature::LockedMappings);
+        let is_allowed = self.io.chunks.format_level().allows(report.feature());
         if is_allowed {
             inode.session.call(Operation::ReportMapping { inode: inode.id, report })?;
         }

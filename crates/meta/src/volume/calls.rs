@@ -432,6 +432,10 @@ impl Volume {
                 return self.acquire(waiter.context(), inode, Want::Name).map(reply);
             }
             &Operation::ReportMapping { inode, report } => {
+                // Its sender can hear of a new format level seconds before this server, and reports only once.
+                if !self.tree.format_level.allows(report.feature()) {
+                    return Err(self.wait_for_time());
+                }
                 self.record_mapping(inode, client, report);
                 return Ok(Reply::Done);
             }

@@ -12,7 +12,7 @@
 
 use std::collections::BTreeSet;
 
-use catena_types::{ClientId, Feature, InodeId};
+use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Error, LockKind, MAX_MARK_BYTES, MappingReport};
 
 use super::Volume;
@@ -40,10 +40,7 @@ impl Volume {
             MappingReport::ReportedLoss => return,
             MappingReport::Mapped | MappingReport::LostStores => {}
         }
-        if self.tree.has_locks(inode, client)
-            && self.tree.format_level.allows(Feature::LockedMappings)
-            && self.mapping_state(inode).is_none()
-        {
+        if self.tree.has_locks(inode, client) && self.mapping_state(inode).is_none() {
             self.set_mapping_state(inode, Some(MappingState::Intact));
         }
         if report == MappingReport::LostStores {

@@ -13,7 +13,7 @@
 //!
 //! A close does not ask the mappers, nor does the sync of a host that is writing the file. That host may be saving it anew.
 
-use catena_types::{ClientId, Feature, InodeId};
+use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Claim, Serial};
 
 use super::leases::Right;
@@ -22,7 +22,7 @@ use crate::tree::{Change, Mapper, SessionState};
 
 impl Volume {
     pub(super) fn add_mapper(&mut self, inode: InodeId, client: ClientId, expects_stores: bool) {
-        if self.tree.file(inode).is_ok() && self.tree.format_level.allows(Feature::StoredFlaws) {
+        if self.tree.file(inode).is_ok() {
             let mut mapper = self.tree.mappers.get(&(inode, client)).copied().unwrap_or_default();
             mapper.expects_stores |= expects_stores;
             self.set_mapper(inode, client, Some(mapper));

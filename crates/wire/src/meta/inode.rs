@@ -3,7 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
-use catena_types::InodeId;
+use catena_types::{Feature, InodeId};
 use serde::{Deserialize, Serialize};
 
 /// The longest name of a directory entry.
@@ -328,16 +328,30 @@ pub enum MappingReport {
     UnreportedLoss,
     /// A sync has now reported it.
     ReportedLoss,
-    /// As `UnreportedLoss`, for stores that found no room. Reads of the file then fail. Needs `Feature::StoredFlaws`.
+    /// As `UnreportedLoss`, for stores that found no room. Reads of the file then fail.
     RefusedStores,
-    /// The client is about to have pages of a file that it has open for writing. Needs `Feature::StoredFlaws`.
+    /// The client is about to have pages of a file that it has open for writing.
     Writable,
-    /// It no longer has the file open for writing, and its stores are durable or reported. Needs `Feature::StoredFlaws`.
+    /// It no longer has the file open for writing, and its stores are durable or reported.
     Closed,
-    /// As `Writable`, if the pages are blank, or some have been written back. Needs `Feature::StoredFlaws`.
+    /// As `Writable`, if the pages are blank, or some have been written back.
     ExpectsStores,
-    /// The pages from before its session expired are gone, and any loss of their stores is reported. Needs `Feature::StoredFlaws`.
+    /// The pages from before its session expired are gone, and any loss of their stores is reported.
     Settled,
+}
+
+impl MappingReport {
+    /// What the cluster's format level must allow before a client sends this.
+    pub fn feature(self) -> Feature {
+        match self {
+            Self::Mapped | Self::LostStores | Self::PlainUser | Self::UnreportedLoss | Self::ReportedLoss => {
+                Feature::LockedMappings
+            }
+            Self::RefusedStores | Self::Writable | Self::Closed | Self::ExpectsStores | Self::Settled => {
+                Feature::StoredFlaws
+            }
+        }
+    }
 }
 
 /// What a [`Lock`] asks for.
