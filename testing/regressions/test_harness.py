@@ -58,7 +58,7 @@ def test_a_test_that_hangs_on_a_mount_is_ended_and_fails(scratch):
         lab.do("pause", "mount-0")
         os.close(descriptor)
 
-    with pytest.raises(AssertionError, match="did not end in 10 s"):
+    with pytest.raises(AssertionError, match=r"did not end in 10 s. It was at test_harness.py:\d+"):
         sandbox.run(hang, scratch, 10)
     assert not any(lab.is_running(node.name) for node in lab.directory.glob("pid/*"))
 

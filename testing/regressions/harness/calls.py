@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from multiprocessing import Pipe
 from pathlib import Path
 
+from . import places
+
 # For steps that should be quick. It is long so that a loaded machine meets it.
 PATIENCE_SECONDS = 60
 
@@ -50,7 +52,7 @@ class Call:
 
     def result(self, seconds=PATIENCE_SECONDS):
         """What it returned. Raises what it raised, and fails the test if it does not end in time."""
-        assert self.has_ended(seconds), f"a call did not return in {seconds} s"
+        assert self.has_ended(seconds), f"a call did not return in {seconds} s{places.of_call(self.pid)}"
         has_raised, value = self._answer
         if has_raised:
             raise value
@@ -127,7 +129,10 @@ def send_answer(connection, function, arguments):
         answer = False, function(*arguments)
     except BaseException as error:
         # A traceback cannot be pickled, but a note can.
-        error.add_note("".join(traceback.format_tb(error.__traceback__.tb_next)))
+        frames = traceback.extract_tb(error.__traceback__.tb_next)
+        if place := places.describe((it.filename, it.lineno) for it in frames):
+            error.add_note(f"at {place}")
+        error.add_note("".join(frames.format()))
         answer = True, error
     try:
         connection.send(answer)

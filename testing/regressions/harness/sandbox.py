@@ -6,20 +6,20 @@ which ends every hung call, and kills all its descendants. Their mounts and pack
 """
 
 import contextlib
-import faulthandler
 import fcntl
 import os
 import resource
 import signal
 import socket
 import struct
+import sys
 import tempfile
 import threading
 import time
 from multiprocessing import Pipe
 from pathlib import Path
 
-from . import commands
+from . import commands, places
 from .calls import PATIENCE_SECONDS, Call, eventually, in_process, send_answer
 from .files import checked, libc
 
@@ -52,7 +52,7 @@ def watch(test, scratch, seconds, runner):
     connections = Connections(scratch / "connections")
     listener = commands.listen()
     reader, writer = Pipe(duplex=False)
-    child, call = in_process(answer_and_stay, writer, test), Call(reader)
+    child, call = in_process(answer_and_stay, writer, test, scratch / "stacks"), Call(reader)
     threading.Thread(target=commands.serve, args=(listener,), daemon=True).start()
     deadline = time.monotonic() + seconds
     try:
@@ -60,18 +60,18 @@ def watch(test, scratch, seconds, runner):
             connections.notice_new()
             assert not child.has_ended(), f"the test's process died: {child.outcome()!r}"
             if time.monotonic() > deadline:
-                child.kill(signal.SIGUSR2)
-                time.sleep(1)
-                raise AssertionError(f"the test did not end in {seconds} s; its stderr shows where it was")
+                place, stacks = places.of_test(child.pid, scratch / "stacks", connections.abort_all)
+                print(stacks, file=sys.stderr, flush=True)
+                raise AssertionError(f"the test did not end in {seconds} s. It was at {place}")
         call.result(0)
     finally:
         connections.abort_all()
         assert eventually(kill_children, PATIENCE_SECONDS), "some of the test's processes cannot be killed"
 
 
-def answer_and_stay(connection, test):
+def answer_and_stay(connection, test, stacks):
     """The test's process answers without exiting, because an exit closes files, and so may block."""
-    faulthandler.register(signal.SIGUSR2, file=2)
+    places.dump_on_request(stacks)
     send_answer(connection, test, ())
     threading.Event().wait()
 
