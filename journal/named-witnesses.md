@@ -14,7 +14,7 @@ A drive that has been replaced or forgotten can never be heard again, so a runni
 
 ## What the simulator found
 
-`crates/meta/src/drive_witnesses/simulation.rs` runs 10,000 seeds, and catches twelve planted bugs.
+`crates/meta/src/drive_witnesses/simulation.rs` runs 10,000 seeds, and catches thirteen planted bugs.
 
 - With random servers away after the rollback, it passed, and missed a planted bug. Once it kept away exactly the servers that knew of the loss, it caught that bug, and a real one at seed 201.
 - The real one: a leader is frozen, its successor commits, and etcd goes back to the first leader's term. The first leader must hear the witnesses again. While it waited, it replaced the silent ones, and then had heard enough.

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 
 import pytest
 from harness import attempt, eventually, expect, in_thread, read_file, wait_until, write_file
@@ -121,6 +122,35 @@ def test_a_leader_replaces_witnesses_whose_drives_have_been_replaced(lab: Lab) -
     lab.kill(*emptied)
     lab.each("wipe", *emptied)
     lab.each("start", *emptied)
+    expect_changes(lab, "with two new drives")
+
+
+def test_a_leader_replaces_witnesses_that_were_lost_just_as_they_took_over(lab: Lab) -> None:
+    """Nothing shows how far a change of witnesses has come. A machine that misses these times tests less."""
+    lab.up(mounts=1)
+    first, *others = witnesses(lab)
+
+    def let_each_answer_once() -> None:
+        lab.signal(signal.SIGSTOP, "meta-0")
+        lab.signal(signal.SIGCONT, *others)
+        time.sleep(0.1)
+        lab.signal(signal.SIGSTOP, *others)
+        lab.signal(signal.SIGCONT, "meta-0")
+        time.sleep(0.2)
+
+    lab.signal(signal.SIGSTOP, first)
+    time.sleep(1.5)
+    lab.signal(signal.SIGSTOP, *others)
+    time.sleep(1.3)  # The first now counts as silent, and the others, which do not, are nominated.
+    let_each_answer_once()  # Those were earlier probes. Now they are asked as nominees.
+    change = in_thread(os.mkdir, lab.path(0, "new"))
+    time.sleep(0.2)
+    let_each_answer_once()  # They are named, and have yet to record the change.
+    lab.kill(*others)
+    lab.each("wipe", *others)
+    lab.signal(signal.SIGCONT, first)
+    lab.each("start", *others)
+    expect(change.outcome() is None, "the change waits for witnesses that are gone")
     expect_changes(lab, "with two new drives")
 
 

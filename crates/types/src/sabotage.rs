@@ -260,6 +260,8 @@ bugs! {
     AbsentWitnessVouches,
     /// A dead witness is not replaced.
     SilentWitnessKept,
+    /// Witnesses that are lost for good while they take over from others are not replaced.
+    LostNomineesKept,
     /// Witnesses are chosen without regard to failure domains.
     WitnessesShareADomain,
     /// The collector frees a chunk that a snapshot needs.
@@ -285,6 +287,7 @@ impl Bug {
         Self::AbsentWitnessVouches,
         Self::UnheardWitnessesReplaced,
         Self::SilentWitnessKept,
+        Self::LostNomineesKept,
         Self::WitnessesShareADomain,
     ];
 

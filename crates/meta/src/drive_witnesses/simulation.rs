@@ -4,8 +4,9 @@
 //! - No leader answers from a log that lacks a change that any leader has answered from.
 //! - A store that has lost nothing is never refused.
 //! - While servers or racks fail one at a time, no commit waits for more than 3 s.
+//! - After any faults, commits resume if two servers are up and the operator dismisses the witnesses that the leader awaits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -244,16 +245,18 @@ impl World {
         match self.random.random_range(0..12) {
             0..3 => self.servers[index].is_up ^= true,
             3..6 => self.reboot_servers(),
-            6 => {
-                (self.servers[index].target, self.servers[index].positions) =
-                    (TargetId(self.random.random()), BTreeMap::new())
-            }
+            6 => self.empty_drive(index),
             7 => self.leader = None,
             8 => (self.leader, self.may_have_restarted) = (None, true),
             9 => self.frozen = self.leader.take(),
             10 => self.thaw(),
             _ => self.promptness = self.random.random_range(0.05..1.0),
         }
+    }
+
+    fn empty_drive(&mut self, index: usize) {
+        (self.servers[index].target, self.servers[index].positions) =
+            (TargetId(self.random.random()), BTreeMap::new())
     }
 
     fn reboot_servers(&mut self) {
@@ -299,6 +302,24 @@ impl World {
         })
     }
 
+    /// Aims at the moment after a change of witnesses.
+    fn run_until_witnesses_change(&mut self) -> Result<(), End> {
+        let before = self.store.roster.current.clone();
+        (0..10 * STEPS_PER_SECOND)
+            .try_for_each(|_| self.run_with_faults((self.store.roster.current == before).into()))
+    }
+
+    fn run_with_an_operator(&mut self, seconds: u32) -> Result<(), End> {
+        let mut dismissed = BTreeSet::new();
+        (0..seconds * STEPS_PER_SECOND).try_for_each(|_| {
+            if let Some(Leader { tracker, .. }) = &mut self.leader {
+                dismissed.extend(tracker.awaited().iter().map(|it| it.target));
+                tracker.set_dismissed(dismissed.clone());
+            }
+            self.step()
+        })
+    }
+
     fn run_without_stalls(&mut self, seconds: u32) -> Result<(), End> {
         (0..seconds * STEPS_PER_SECOND).try_for_each(|_| {
             self.step()?;
@@ -317,10 +338,7 @@ fn lose_writes(seed: u64) -> Result<(), End> {
         (0..6 * STEPS_PER_SECOND).try_for_each(|_| world.step())?;
     }
     if seed.is_multiple_of(2) {
-        // Aims at the moment after a change of witnesses.
-        let before = world.store.roster.current.clone();
-        (0..10 * STEPS_PER_SECOND)
-            .try_for_each(|_| world.run_with_faults((world.store.roster.current == before).into()))?;
+        world.run_until_witnesses_change()?;
         world.run_with_faults(steps % 8)?;
     }
     world.roll_back();
@@ -345,8 +363,30 @@ fn fail_one_at_a_time(seed: u64) -> Result<(), End> {
     })
 }
 
+/// Any faults, then most servers die for good or have their drives emptied, and the operator does as the status says.
+fn lose_servers(seed: u64) -> Result<(), End> {
+    let mut world = World::new(seed, 3 + seed as usize % 9, 1 + seed as usize % 7);
+    let steps = world.random.random_range(0..20 * STEPS_PER_SECOND);
+    world.run_with_faults(steps)?;
+    world.run_until_witnesses_change()?;
+    world.run_with_faults(steps % 4)?;
+    for index in 0..world.servers.len() {
+        world.servers[index].is_up = index < 2 || world.random.random();
+        if world.random.random_ratio(2, 3) {
+            world.empty_drive(index);
+        }
+    }
+    (world.may_have_restarted, world.promptness) = (false, 1.0);
+    world.run_with_an_operator(15)?;
+    world.run_without_stalls(1)
+}
+
 fn first_violation(seeds: u64) -> Option<(u64, End)> {
-    let run = |seed: u64| if seed.is_multiple_of(101) { fail_one_at_a_time(seed) } else { lose_writes(seed) };
+    let run = |seed: u64| match seed {
+        _ if seed.is_multiple_of(101) => fail_one_at_a_time(seed),
+        _ if seed.is_multiple_of(5) => lose_servers(seed).and_then(|()| lose_writes(seed)),
+        _ => lose_writes(seed),
+    };
     (0..seeds).find_map(|seed| Some((seed, run(seed).err().filter(|end| matches!(end, End::Violation(_)))?)))
 }
 

@@ -7,6 +7,7 @@
 //! - A position is recorded only once a write quorum of the current witnesses has it, and of the former ones if the roster
 //!   has any. No time limit ends that wait.
 //! - The former witnesses leave the roster only once a write quorum of them has a revision that came after the roster.
+//!   They stay there if the current ones are lost and replaced meanwhile.
 //! - A leader that has lapsed changes no witness until it has heard them, or it could drop those that would show it up.
 //! - A silent drive counts towards a write quorum only if it is gone, and so can never be heard, or an operator has
 //!   dismissed it. Two of three also count while both are absent, since they will then not vouch for the store.
@@ -257,16 +258,23 @@ impl Tracker {
     }
 
     /// Changes the witnesses only when the change can be completed at once, because commits wait for it.
+    ///
+    /// An earlier change must have ended, unless its witnesses have been lost since. They may then never let the commit
+    /// pass that would end it. They are owed no commit themselves, so the nominees take their place in that change.
     fn name_nominees(&mut self) -> bool {
+        let are_lost = self.are_lost(&self.roster.current) && !Bug::LostNomineesKept.is_on();
         let is_ready = self.nominees.as_ref().is_some_and(|(nominees, round)| {
-            self.roster.former.is_empty()
+            (self.roster.former.is_empty() || are_lost)
                 && nominees.iter().all(|it| self.has_answered(it, *round))
                 && self.has_quorum(&self.roster.current, *round)
         });
         let Some((nominees, _)) = self.nominees.take_if(|_| is_ready) else { return false };
         let Roster { current, former, dismissed } = &mut self.roster;
-        *former = std::mem::replace(current, nominees);
-        dismissed.extend(former.iter().filter(|it| self.dismissed.contains(&it.target)).cloned());
+        let replaced = std::mem::replace(current, nominees);
+        dismissed.extend(replaced.iter().filter(|it| self.dismissed.contains(&it.target)).cloned());
+        if former.is_empty() {
+            *former = replaced;
+        }
         dismissed.drain(..dismissed.len().saturating_sub(MAX_DISMISSED));
         self.handover_round = Bug::WitnessesChangedWithoutCommit.is_on().then_some(self.round);
         true
@@ -312,6 +320,11 @@ impl Tracker {
             || excuses_absences(witnesses)
                 && witnesses.iter().any(|it| self.has_answered(it, round))
                 && witnesses.iter().all(|it| self.has_answered(it, round) || self.is_absent(it))
+    }
+
+    /// Whether so many are excused that they make a write quorum by themselves.
+    fn are_lost(&self, witnesses: &[Witness]) -> bool {
+        witnesses.iter().filter(|it| self.is_excused(it)).count() >= write_quorum(witnesses)
     }
 
     fn unheard(&self) -> Vec<Witness> {
