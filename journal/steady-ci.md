@@ -173,8 +173,8 @@ Three of the seven were tests that one change had outdated, in suites that had n
 - One was [a race in the lab](bugs/lab-overwrote-a-mounts-process-id.md).
 - One is [an older refusal of an append](bugs/append-is-refused-after-crashes-in-a-partition.md), whose test is now expected to fail sometimes.
 
-**The random fault test has a false alarm that is not mended.** On an overloaded debug build, a reader listed a snapshot's directory, and the snapshot was then deleted and taken again under the same name.
-The reader's `open` of a listed file rightly gave `ENOENT`, which the check reports. It should judge that answer against the new snapshot's contents.
+The random fault test had a false alarm. On an overloaded debug build, a reader listed a snapshot's directory, and the snapshot was then deleted and taken again under the same name.
+The reader's `open` of a listed file rightly gave `ENOENT`, which the check reported. It now takes that answer for a fact about the new snapshot, which must agree with the tree's history, and with every listing and `open` in that snapshot.
 
 `6e635d91` had 3,225 passes and 1 failure: the test of a fenced write that only the trusted copy had staged, after a power cut. The cut took the drives' record of the fence's commit.
 The manager preserved both returning copies, and rightly listed the chain under `possibly_diverged`, but the test waited for it under `rolled_back`. That case now accepts either.

@@ -560,6 +560,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A read waited for ever after the manager had used a chain's versions twice](chain-versions-were-used-twice.md) | hang or crash |
 | [After a power cut, a chain with two full drives never serves again](chain-with-two-full-drives-never-resumes.md) | hang or crash |
 | [After a power cut, chains waited for a drive that could never open](chains-waited-for-a-damaged-drive.md) | hang or crash |
+| [A volume stalled for good when its new witnesses were destroyed as they took over](change-of-witnesses-never-ended.md) | hang or crash |
 | [A `chmod` beside stores to a mapping stalled the file for 20 s](chmod-beside-stores-stalled-a-file.md) | hang or crash |
 | [A `chown` hung for 30 s beside another host's growing write](chown-hung-beside-a-growing-write.md) | hang |
 | [Closes, unlocks and truncates wait while their mount has no free descriptor](close-waits-for-a-free-descriptor.md) | hang |

@@ -4,6 +4,7 @@
 //!   has every change that returned earlier and none that began later, and it is atomic over the tree.
 //! - Every read of a snapshot's file gives the same answer, on any host, and also after the snapshot has been deleted.
 //! - A snapshot can be opened from its creation until its deletion, and at no other time.
+//! - A file that cannot be found in a snapshot is a fact like any other. The caller may have its name from an earlier snapshot.
 //! - Each fact that a read of the live tree shows was true during that read.
 //! - A restored file has its snapshot's bytes, except where it has been written since.
 
@@ -31,6 +32,13 @@ fn split(path: &str) -> Option<(&str, &str)> {
     let inside = path.strip_prefix(SNAPSHOTS)?.strip_prefix('/')?;
     let (name, rest) = inside.split_once('/').unwrap_or((inside, ""));
     Some((&path[..SNAPSHOTS.len() + 1 + name.len()], rest))
+}
+
+/// The file of [`NAMES`] that the call has failed to find in a snapshot, by its name in the tree.
+fn name_missed(call: &Call) -> Option<&str> {
+    let (_, name) = split(&call.path)?;
+    let is_missed = call.reply == Reply::Failed(libc::ENOENT) && call.handle.is_none();
+    (is_missed && name.strip_prefix(NAMES)?.starts_with('/')).then_some(name)
 }
 
 fn in_tree(path: &str) -> Option<&str> {
@@ -65,6 +73,7 @@ impl Snapshot<'_> {
 }
 
 /// Whether the call failed in a snapshot that may not have existed for all of the time since the call's file was opened.
+/// A file that was [not found](name_missed) in any other snapshot is left to [`check`].
 pub fn is_excused_by_deletion(history: &History) -> impl Fn(&Call) -> bool {
     let all = snapshots(history.calls.iter());
     move |call| {
@@ -72,7 +81,7 @@ pub fn is_excused_by_deletion(history: &History) -> impl Fn(&Call) -> bool {
         let mut named = all.iter().filter(|snapshot| snapshot.create.path == root);
         matches!(call.reply, Reply::Failed(libc::ENOENT | libc::ESTALE | libc::EIO))
             && !matches!(call.request, Request::CreateSnapshot | Request::DeleteSnapshot)
-            && !named.any(|snapshot| snapshot.exists_throughout(history, call))
+            && (name_missed(call).is_some() || !named.any(|it| it.exists_throughout(history, call)))
     }
 }
 
@@ -120,10 +129,14 @@ pub fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
             })),
         }
     }
-    let snapshots = all.iter().zip(&reads);
-    violations.extend(
-        snapshots.filter_map(|(it, reads)| check_snapshot(history, &changes, it.create, reads).err()),
-    );
+    let misses = Vec::from_iter(calls.iter().copied().filter(|call| name_missed(call).is_some()));
+    for (snapshot, reads) in all.iter().zip(&reads) {
+        let own = misses.iter().copied().filter(|call| {
+            split(&call.path).is_some_and(|(root, _)| root == snapshot.create.path)
+                && snapshot.exists_throughout(history, call)
+        });
+        violations.extend(check_snapshot(history, &changes, snapshot.create, reads, own).err());
+    }
     violations
 }
 
@@ -177,7 +190,10 @@ fn windows<'a>(
         Request::CreateSnapshot => "a snapshot shows what its tree did not hold while it was taken",
         _ => "a live file or directory shows what it did not hold during the read",
     };
-    let facts = facts(&read.reply, changes).ok_or_else(|| Violation::new(what, [during, read]))?;
+    let facts = match name_missed(read) {
+        Some(name) => vec![Fact::Name { path: format!("{TREE}/{name}"), is_present: false }],
+        None => facts(&read.reply, changes).ok_or_else(|| Violation::new(what, [during, read]))?,
+    };
     let whole = |windows: Vec<Window<'a>>| Window {
         opened_by: windows.iter().min_by_key(|window| window.from()).and_then(|window| window.opened_by),
         closed_by: windows.iter().max_by_key(|window| window.until()).and_then(|window| window.closed_by),
@@ -201,13 +217,22 @@ fn appended(change: &Call) -> Option<Stamp> {
     Some(stamp)
 }
 
-fn check_snapshot(
+fn check_snapshot<'a>(
     history: &History,
     changes: &Changes<'_>,
     create: &Call,
-    reads: &Reads<'_>,
+    reads: &Reads<'a>,
+    misses: impl Iterator<Item = &'a Call>,
 ) -> Result<(), Violation> {
     let mut all = Vec::new();
+    for (miss, name) in misses.filter_map(|call| Some((call, name_missed(call)?))) {
+        let lists_it = |listing: &&Call| matches!(&listing.reply, Reply::Names(names) if names.iter().any(|it| *it == name[NAMES.len() + 1..]));
+        let listing = reads.get(NAMES).into_iter().flatten().copied().find(lists_it);
+        if listing.is_some() || reads.contains_key(name) {
+            return Err(Violation::new("a snapshot changed", [create, miss].into_iter().chain(listing)));
+        }
+        all.extend(windows(history, changes, NAMES, miss, create)?.into_iter().map(|window| (window, miss)));
+    }
     for (name, reads) in reads {
         let Some(&first) = reads.first() else { continue };
         if let Some(other) = reads.iter().find(|other| other.reply != first.reply) {
@@ -256,6 +281,7 @@ mod tests {
     use super::*;
     use crate::check::errors;
     use crate::check::sketch::{Sketch, runs, write};
+    use crate::history::{Kind, Mode};
 
     const ROOT: &str = "snapshots/tree/.snapshots/a";
     const READ: Request = Request::Read { offset: 0, length: 4096 };
@@ -303,6 +329,38 @@ mod tests {
         assert_eq!(showing(&sketch, "first", 4).verdict(check), "");
         sketch.through(file, READ, Reply::Runs(runs(&[(4, 8)])));
         assert!(sketch.verdict(check).contains("did not hold"));
+    }
+
+    #[test]
+    fn a_listed_file_may_be_missing_only_from_a_later_snapshot_that_lacks_it() {
+        let (live, listed) = (format!("{TREE}/{NAMES}/7"), format!("{ROOT}/{NAMES}/7"));
+        let remove = |it: &mut Sketch| _ = it.call(1, &live, Request::Remove(Kind::File), Reply::Done);
+        let list = |it: &mut Sketch| {
+            it.call(0, &format!("{ROOT}/{NAMES}"), Request::List, Reply::Names(vec!["7".into()]));
+        };
+        let create = |it: &mut Sketch| _ = it.call(0, ROOT, Request::CreateSnapshot, Reply::Done);
+        let create_during_removal = |it: &mut Sketch| {
+            it.call(0, ROOT, Request::CreateSnapshot, Reply::Done).end += 10;
+            remove(it);
+        };
+        let verdict = |sketch: &Sketch, errno| {
+            let open = Request::Open(Mode::default());
+            let failed = sketch.then(|it| _ = it.call(0, &listed, open, Reply::Failed(errno)));
+            errors::check(&failed.history()).first().map_or(failed.verdict(check), |it| it.what)
+        };
+
+        let mut sketch = Sketch::default();
+        sketch.call(1, &format!("{TREE}/{NAMES}/7.new"), Request::Rename { to: live.clone() }, Reply::Done);
+        let mut sketch = sketch.then(create).then(list);
+        assert_eq!(verdict(&sketch.then(remove), libc::ENOENT), "a snapshot changed");
+        sketch.call(0, ROOT, Request::DeleteSnapshot, Reply::Done);
+        assert_eq!(verdict(&sketch.then(remove).then(create), libc::ENOENT), "");
+        assert_eq!(verdict(&sketch.then(remove).then(create), libc::EIO), "an error reached an application");
+        assert!(verdict(&sketch.then(create).then(remove), libc::ENOENT).contains("did not hold"));
+        let either = sketch.then(create_during_removal);
+        assert_eq!(verdict(&either, libc::ENOENT), "");
+        assert_eq!(verdict(&either.then(list), libc::ENOENT), "a snapshot changed");
+        assert_eq!(verdict(&either.then(|it| it.open(1, &listed)), libc::ENOENT), "a snapshot changed");
     }
 
     #[test]
