@@ -1,16 +1,21 @@
-# `rm` and `shutil.move` that wait through a restore can still destroy the only whole checkpoint
+# `rm` and `shutil.move` that waited through a restore destroyed the only whole checkpoint
 
-**Status:** open. **Kind:** lost data. **Area:** metadata and backups.
+**Status:** partly fixed. **Kind:** lost data. **Area:** metadata and backups.
 
 **How it showed.** A backup fell inside a save. The job finished it, meta's store was lost, and the job's next command waited. After the restore, `rm` and `rmtree` removed the previous checkpoint, and `shutil.move` copied the short file over it.
 
 **Found by.** An outside test of the operator's tools.
 
 **Cause.** [A rename or a removal that has waited](waiting-rename-is-replayed-on-a-restored-tree.md) fails. But these programs call `stat` or `open` first, so that call does the waiting, and the removal begins after the restore.
-And when `shutil.move` does get that `EIO`, it copies, because the refusal comes from its host and does not make the file unreadable.
+And when `shutil.move` did get that `EIO`, it copied.
 
-**Fix.** None has been built. A rename that begins after the restore now fails if the restore [marked the file as half written](restore-vouches-for-a-half-written-file.md), which covers `mv`.
-For the copy, the restore could make such files unreadable, but it cannot tell them from logs. For removals, every waiting call by path could fail, which would also end every job that only reads. A job that made no call during the restore would still remove its old checkpoint.
+**Fix.** A thread whose call has waited through a restore is *outdated* for as long as it lives (`client/src/names/outdated.rs`). It cannot remove, rename, link or shorten anything from before the restore, and after a refused rename it creates nothing.
+Inode numbers show their era, so this needs no record. The thread can still read, append, and publish new files, even over old ones. Failing every waiting call would have ended every job that only reads.
+
+**Cost.** Such a job gets `EIO` when it next rotates its checkpoints or saves over one in place, even if the restore lost nothing of its own. It works again once it is restarted. Each request of a mount reads the clock twice more.
+
+**Left.** A job that makes no call during the restore, or whose removal comes from another thread or process than the one that waited, still removes its old checkpoint. So does a thread whose mount has been upgraded or has crashed since, and in the Python package one that waited only in a read or a write.
+For the first two, no fix tells the job from the operator: its `rm` is the same new call as the one with which the guide has damaged files deleted. Refusing all removals until `restore finish` would stop every job that saves, and only put the loss off.
 Until `restore finish` the removed file's chunks stay, so the restore can be repeated.
 
-**Test.** `test_a_removal_whose_stat_waited_through_a_restore_removes_nothing` in `testing/regressions/test_restored_tails.py` is expected to fail.
+**Test.** `test_a_thread_whose_stat_waited_through_a_restore_destroys_nothing_older` in `testing/regressions/test_outdated_programs.py`. For what remains, `test_a_job_that_made_no_call_during_a_restore_keeps_its_last_checkpoint` is expected to fail.

@@ -1,5 +1,6 @@
 //! Where a session's calls go: to a client in this process, or to the host's read proxy.
 
+use std::cell::RefCell;
 use std::ffi::OsString;
 use std::io;
 use std::mem::ManuallyDrop;
@@ -8,7 +9,8 @@ use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-use catena_client::{Client, ProxyClient, Reader, Result};
+use catena_client::{Client, OutdatedThread, ProxyClient, Reader, Result};
+use catena_types::Moment;
 use rustix::io::Errno;
 
 use crate::process::{LocalClient, is_inherited};
@@ -51,6 +53,24 @@ impl Backend {
             Self::Own(client) => Ok(client),
             Self::Proxy(_) => Err(Errno::ROFS.into()),
         }
+    }
+
+    /// Runs a call, which is restricted if this thread has [waited through a restore](OutdatedThread).
+    pub fn watch_for_restore<T>(&self, call: impl FnOnce() -> Result<T>) -> Result<T> {
+        thread_local!(static OUTDATED: RefCell<Option<OutdatedThread>> = const { RefCell::new(None) });
+        // A finaliser may run after the thread's variables have been destroyed.
+        let (began, known) = (Moment::now(), OUTDATED.try_with(|it| it.borrow().clone()).ok().flatten());
+        let outcome = match known {
+            Some(thread) => thread.guard(call),
+            None => call(),
+        };
+        if let Some(thread) = self.client().ok().and_then(|client| client.outdated_by_call(began)) {
+            if outcome.as_ref().is_err_and(|error| error.errno() == libc::EIO) {
+                thread.record_refused_rename();
+            }
+            _ = OUTDATED.try_with(|it| it.replace(Some(thread)));
+        }
+        outcome
     }
 
     pub fn close(&self) -> Result<()> {

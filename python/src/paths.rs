@@ -64,12 +64,14 @@ impl<'a> Paths<'a> {
     pub fn run<T>(backend: &'a Backend, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
         let paths = Self { backend, identity: Identity::current()? };
         let began = Moment::now();
-        loop {
-            match (Walk { began, steps: Vec::new() }).guard(|| call(&paths)) {
-                Err(error) if error.errno() == libc::ESTALE => {}
-                outcome => return outcome,
+        backend.watch_for_restore(|| {
+            loop {
+                match (Walk { began, steps: Vec::new() }).guard(|| call(&paths)) {
+                    Err(error) if error.errno() == libc::ESTALE => {}
+                    outcome => return outcome,
+                }
             }
-        }
+        })
     }
 
     pub fn stat(&self, path: &[u8], follow: bool) -> Result<Attributes> {

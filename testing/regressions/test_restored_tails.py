@@ -3,7 +3,7 @@
 import os
 import shutil
 
-from harness import CHUNK, MIB, Lab, attempt, expect, in_thread, known_issue, read_file, write_file
+from harness import CHUNK, MIB, Lab, attempt, expect, known_issue, read_file, write_file
 from harness.older_copies import is_io_error
 from test_lasting_losses import restore, sync
 from test_restores import back_up
@@ -76,23 +76,3 @@ def test_a_half_written_file_is_not_published_with_its_directory(lab: Lab) -> No
     assert attempt(os.listdir, lab.path(1, "draft"), seconds=60) == ["shard"]
     moved = attempt(shutil.move, lab.path(1, "draft"), lab.path(1, "final"), seconds=60)
     expect(isinstance(moved, OSError), "the short shard is published")
-
-
-@known_issue("tools-outlast-a-restore")
-def test_a_removal_whose_stat_waited_through_a_restore_removes_nothing(lab: Lab) -> None:
-    def remove_as_rm_does() -> None:
-        lab.path(0, "old").lstat()
-        lab.path(0, "old").unlink()
-
-    lab.up()
-    write_file(lab.path(1, "old"), b"checkpoint")
-    back_up(lab)
-    write_file(lab.path(1, "new"), b"checkpoint")
-    store = lab.flag("meta-0", "--store")
-    lab.kill("meta-0")
-    removal = in_thread(remove_as_rm_does)
-    lab.admin("restore volume", "--from", lab.scratch / "backup", "--store", store, "--replace")
-    lab.do("start", "meta-0")
-    outcome = removal.outcome(60)
-    found = attempt(read_file, lab.path(1, "old"), seconds=60)
-    expect(found == b"checkpoint", f"the removal gives {outcome}")

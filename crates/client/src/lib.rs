@@ -75,6 +75,7 @@ pub use handover::HandoverGuard;
 pub use interrupt::Interrupt;
 pub use lost_locks::{Caller, Holders, Inspector};
 pub use names::Entry;
+pub use names::outdated::OutdatedThread;
 pub use names::walks::{Step, Walk};
 pub use proxy::{ProxyClient, ProxyReply, ProxyRequest, Reader, serve_proxy};
 pub use read::keeper::LeaseKeeper;

@@ -166,6 +166,7 @@ impl Client {
     /// [`Client::rmdir`] if `directory`, else [`Client::unlink`], on behalf of a user.
     pub fn remove_as(&self, by: Requester, parent: InodeId, name: &[u8], directory: bool) -> Result<()> {
         let session = self.core.session(VolumeId::of(parent))?;
+        self.core.check_may_take_name(parent, name, false)?;
         let check = self.core.check_of_locks(&[(parent, name)])?;
         let (target_release, parent_release) =
             (self.core.release_before_unlink(parent, name), self.core.release_directory_early(parent));
@@ -210,6 +211,7 @@ impl Client {
         mode: RenameMode,
     ) -> Result<()> {
         let core = &self.core;
+        core.check_may_take_name(parent, name, true)?;
         check_same_volume(parent, new_parent).map_err(|error| core.loss_in(parent, name).unwrap_or(error))?;
         let paths = [(parent, name), (new_parent, new_name)];
         let check = core.check_of_locks(&paths)?;

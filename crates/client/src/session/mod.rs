@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catena_os::{Mutex, thread};
-use catena_types::{ClientId, Moment};
+use catena_types::{ClientId, Era, Moment};
 use catena_wire::meta::{
     self, Call, LogPosition, Meta, Operation, Release, Reply, Request, Serial, VolumeId,
 };
@@ -34,7 +34,7 @@ use tokio::sync::watch;
 use self::operations::{
     changes_nothing, is_programs_change, may_interrupt, needs_table, relies_on_earlier_saves,
 };
-use crate::names::walks;
+use crate::names::{outdated, walks};
 use crate::{Error, Result, interrupt, lost_locks};
 
 /// A call may wait behind a dead client's lease. The keep-alive thread notices a dead leader long before this.
@@ -177,6 +177,11 @@ impl Session {
         Ok(())
     }
 
+    /// The volume's era at the last join.
+    pub fn era(&self) -> Era {
+        self.identity.lock().era.as_ref().map(|saved| saved.era).unwrap_or_default()
+    }
+
     pub fn was_restored_since(&self, moment: Moment) -> bool {
         moment.0 < Duration::from_nanos(self.restored_at.load(Ordering::Acquire))
     }
@@ -220,6 +225,7 @@ impl Session {
         {
             return Err(Error::io("the volume was restored from a backup while this call waited"));
         }
+        outdated::check_operation(self, operation)?;
         self.check_steps().await
     }
 

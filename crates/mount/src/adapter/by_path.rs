@@ -66,6 +66,7 @@ impl Adapter {
     pub(super) fn check_walk_against_restore(&self, header: InHeader, began: Moment) -> Result<()> {
         let is_refused = self.client.was_restored_since(InodeId(header.node), began)
             && self.inspections.run(header, move || caller::may_change_names(header.pid)) != Some(false);
+        self.note_if_outdated(header, began, is_refused.then_some(Errno::IO));
         if is_refused {
             tracing::warn!("a call fails with EIO: the volume was restored from a backup while it waited");
             return Err(Errno::IO);

@@ -26,6 +26,7 @@ mod moves;
 mod names;
 mod old_names;
 mod open;
+mod outdated;
 mod own_files;
 mod owners;
 mod page_reads;
@@ -116,6 +117,7 @@ pub struct Adapter {
     awaited_roots: grafts::AwaitedRoots,
     lookup_runs: LookupRuns,
     trails: Trails,
+    outdated_threads: outdated::OutdatedThreads,
     permits: Permits,
     inspections: Inspections,
     /// Bounds the threads that wait for the kernel's locks on directories.
@@ -197,6 +199,7 @@ impl Adapter {
             awaited_roots: Default::default(),
             lookup_runs: LookupRuns::default(),
             trails: Trails::default(),
+            outdated_threads: Default::default(),
             permits: Permits::default(),
             inspections: Inspections::default(),
             directory_waits: Inspections::default(),
@@ -248,12 +251,23 @@ impl Adapter {
         request.header.node = self.nodes.inode(node).0;
         self.end_retry_unless_walking(request.header);
         self.admit(node, &request)?;
-        if !admission::may_lead_to_change(&request)? {
-            return self.answer_admitted(node, request, zero_copy, call, memory, reply_early);
+        let (header, began) = (request.header, Moment::now());
+        let reply_early = &|reply: &[u8]| {
+            self.note_if_outdated(header, began, None);
+            reply_early(reply)
+        };
+        let outcome = if admission::may_lead_to_change(&request)? {
+            let caller = Caller { thread: header.pid, user: header.uid };
+            let serve = || self.answer_admitted(node, request.clone(), zero_copy, call, memory, reply_early);
+            let change = || self.client.change_as(caller, || self.change_by_path(&request, serve));
+            self.guard_if_outdated(header, change)
+        } else {
+            self.answer_admitted(node, request, zero_copy, call, memory, reply_early)
+        };
+        if !matches!(outcome, Ok(None)) {
+            self.note_if_outdated(header, began, outcome.as_ref().err().copied());
         }
-        let caller = Caller { thread: request.header.pid, user: request.header.uid };
-        let serve = || self.answer_admitted(node, request.clone(), zero_copy, call, memory, reply_early);
-        self.client.change_as(caller, || self.change_by_path(&request, serve))
+        outcome
     }
 
     fn answer_admitted(

@@ -6,10 +6,13 @@
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc::sync_channel;
+use std::time::Duration;
 
+use catena_types::Moment;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, RawDir, StatxFlags, statx};
 use rustix::io::Errno;
@@ -54,9 +57,21 @@ pub fn are_siblings(thread: u32, other: u32) -> bool {
 
 /// The minor and major page faults of the thread's process, and of the children that it has waited for.
 pub fn page_faults(thread: u32) -> Option<u64> {
+    sum_of_stat_fields(thread, 10..14)
+}
+
+/// When the thread was created, rounded down.
+pub fn started_at(thread: u32) -> Option<Moment> {
+    let ticks = sum_of_stat_fields(thread, 22..23)?;
+    Some(Moment(Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())))
+}
+
+/// The fields are numbered as in `proc_pid_stat(5)`.
+fn sum_of_stat_fields(thread: u32, fields: Range<usize>) -> Option<u64> {
     let stat = std::fs::read(format!("/proc/{thread}/stat")).ok()?;
     let stat = String::from_utf8_lossy(&stat);
-    stat.rsplit_once(')')?.1.split_whitespace().skip(7).take(4).map(|count| count.parse::<u64>().ok()).sum()
+    let from_third = stat.rsplit_once(')')?.1.split_whitespace();
+    from_third.skip(fields.start - 3).take(fields.len()).map(|count| count.parse::<u64>().ok()).sum()
 }
 
 pub(super) fn status_field(thread: u32, name: &str) -> Option<String> {
