@@ -9,11 +9,12 @@ A restore loses what came after the backup, but nothing tells this file from a f
 
 **Cause.** By reading: `record_unsynced_as_dropped` (`meta/src/restore/mod.rs`) marks only the files whose writer had unsynced writes at the backup.
 
-**Fix.** The restore's survey sees every chunk and its length. A file that had an owner at the backup, and has bytes on the drives that the backup does not name, is listed. From level 8 it also counts as a log that has lost its tail, so its own sync or rename fails (`shows_unfinished` in `meta/src/restore/damage.rs`).
+**Fix.** The restore's survey sees every chunk and its length. A file that was open for writing at the backup, and has bytes on the drives that the backup does not name, is listed. From level 8 it also has dropped writes, so its sync or rename fails (`shows_unfinished` in `meta/src/restore/damage.rs`).
+We first went by owners alone, which missed a file that several hosts were writing, and one whose lease a reader had just recalled. Shared leases outlast a `close`, so counting those gave errors for finished files. Now [the leader logs the open files](restored-half-file-passes-for-a-log.md) when a backup begins.
 
-**Cost.** A log that one host was writing is reported too, until `sync FILE`. A backup cannot tell a log from a checkpoint, so the rename of a directory above fails only once. Our first version refused it for good, and made every running job's log unreadable.
+**Cost.** A log that one host was writing is reported too, until `sync FILE`. The rename of a directory above a log fails only once.
 
-**Left.** A backup does not say who has a file open, only who has a write lease. So this misses a file that several hosts were writing with everything synced, and one whose lease a reader had just recalled.
-We first counted shared leases too. They outlast a `close`, so the random test of restores got an error for a finished file. The leader knows who has each file open for writing, and could log that when a backup begins.
+**Left.** No leader takes part in a backup `--from-store`, so that still goes by owners, and takes every file for a log. To cover it, each `open` for writing would have to wait for a commit.
 
-**Test.** `test_a_file_that_its_writer_finished_after_the_backup_does_not_sync_cleanly_while_short` in `testing/regressions/test_restored_tails.py`. For what remains, `test_a_half_written_file_that_was_read_before_the_backup_does_not_sync_cleanly` is expected to fail.
+**Test.** In `testing/regressions/test_restored_tails.py`: `test_a_file_that_its_writer_finished_after_the_backup_does_not_sync_cleanly_while_short`, `test_a_half_written_file_that_was_read_before_the_backup_does_not_sync_cleanly` and `test_a_file_that_two_hosts_had_half_written_fails_its_sync_unless_they_only_append`.
+For what remains, `test_a_half_written_file_in_a_copy_of_the_store_does_not_sync_cleanly` is expected to fail.

@@ -1,4 +1,4 @@
-"""A program that has waited through a restore may believe in saves that are gone. It destroys nothing that the restore has brought back."""
+"""A program that has waited through a restore destroys nothing that the restore has brought back."""
 
 import os
 import shutil
@@ -14,7 +14,7 @@ from test_lasting_losses import restore
 from test_late_changes_by_path import start_together, write
 from test_restores import back_up
 
-# Each takes the module `os` or the package's client, and a directory that has the files `checkpoint` and `draft`.
+# Each takes the module `os` or the package's client, and a directory with a `checkpoint` and a `draft`.
 Step = Callable[[Any, Path], object]
 
 DESTROYING: dict[str, Step] = {
@@ -39,7 +39,9 @@ def save_anew(system: Any, run: Path) -> None:
 
 
 @pytest.mark.parametrize("interface", ["mount", "package"])
-def test_a_thread_whose_stat_waited_through_a_restore_destroys_nothing_older(lab: Lab, interface: str) -> None:
+def test_a_thread_whose_stat_waited_through_a_restore_destroys_nothing_older(
+    lab: Lab, interface: str
+) -> None:
     lab.up()
     is_mount = interface == "mount"
     system, root = (os, lab.path(0)) if is_mount else (lab.package().Client(), Path("/"))

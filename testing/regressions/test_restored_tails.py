@@ -6,7 +6,8 @@ import shutil
 from harness import CHUNK, MIB, Lab, attempt, expect, known_issue, read_file, write_file
 from harness.older_copies import is_io_error
 from test_lasting_losses import restore, sync
-from test_restores import back_up
+from test_restores import back_up, back_up_the_store
+from test_restores import restore as restore_in_etcd
 
 
 def test_a_file_that_its_writer_finished_after_the_backup_does_not_sync_cleanly_while_short(lab: Lab) -> None:
@@ -49,7 +50,6 @@ def test_a_running_jobs_log_fails_its_directorys_rename_only_once_after_a_restor
     assert read_file(lab.path(1, "old/log")) == b"one"
 
 
-@known_issue("restore-vouches-for-a-half-written-file")
 def test_a_half_written_file_that_was_read_before_the_backup_does_not_sync_cleanly(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("checkpoint")
@@ -63,7 +63,30 @@ def test_a_half_written_file_that_was_read_before_the_backup_does_not_sync_clean
     expect(is_io_error(outcome := attempt(sync, there, seconds=60)), f"a sync gives {outcome!r}")
 
 
-@known_issue("restored-half-file-passes-for-a-log")
+def test_a_file_that_two_hosts_had_half_written_fails_its_sync_unless_they_only_append(lab: Lab) -> None:
+    lab.up()
+    flags = {"checkpoint": 0, "log": os.O_APPEND}
+    files = [
+        os.open(path, os.O_WRONLY | os.O_CREAT | flags[name]) for name in flags for path in lab.paths(name)
+    ]
+
+    def write_slices(first: int) -> None:
+        for number, file in enumerate(files):
+            os.pwrite(file, b"a" * 100, (first + number % 2) * 100)
+            os.fsync(file)
+
+    write_slices(0)
+    # This leaves neither file an owner.
+    assert [len(read_file(lab.path(0, name))) for name in flags] == [200, 200]
+    back_up(lab)
+    write_slices(2)
+    for file in files:
+        os.close(file)
+    listed = restore(lab)
+    failing = [name for name in flags if is_io_error(attempt(sync, lab.path(1, name), seconds=60))]
+    expect(failing == ["checkpoint"] and "/checkpoint" in listed, f"syncs fail for {failing}, of {listed}")
+
+
 def test_a_half_written_file_is_not_published_with_its_directory(lab: Lab) -> None:
     lab.up()
     lab.path(0, "draft").mkdir()
@@ -76,3 +99,17 @@ def test_a_half_written_file_is_not_published_with_its_directory(lab: Lab) -> No
     assert attempt(os.listdir, lab.path(1, "draft"), seconds=60) == ["shard"]
     moved = attempt(shutil.move, lab.path(1, "draft"), lab.path(1, "final"), seconds=60)
     expect(isinstance(moved, OSError), "the short shard is published")
+
+
+@known_issue("restore-vouches-for-a-half-written-file")
+def test_a_half_written_file_in_a_copy_of_the_store_does_not_sync_cleanly(lab: Lab) -> None:
+    lab.up("--etcd")
+    here, there = lab.paths("checkpoint")
+    os.write(file := os.open(here, os.O_WRONLY | os.O_CREAT), b"a" * MIB)
+    os.fsync(file)
+    assert read_file(there) == b"a" * MIB
+    back_up_the_store(lab)
+    os.write(file, b"a" * 5 * MIB)
+    os.close(file)
+    restore_in_etcd(lab)
+    expect(is_io_error(outcome := attempt(sync, there, seconds=60)), f"a sync gives {outcome!r}")

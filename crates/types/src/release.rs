@@ -110,6 +110,8 @@ pub enum Feature {
     NextGroups,
     /// Meta stores a change to one client's locks without the file's other locks. An earlier release cannot read that record.
     LocksOfOneClient,
+    /// Meta stores which files are open for writing during a backup. An earlier release cannot read that record.
+    WritersAtBackup,
 }
 
 impl Feature {
@@ -132,6 +134,7 @@ impl Feature {
             Self::SessionAddresses | Self::SnapshotOmissions => FormatLevel(7),
             Self::NamesOfLeftOutFiles => FormatLevel(8),
             Self::StoredFlaws => FormatLevel(8),
+            Self::WritersAtBackup => FormatLevel(8),
             Self::ComparedCopies => FormatLevel(7),
             Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(8),
             Self::ShortAppends | Self::RequestsForManyChains | Self::NextGroups => FormatLevel(8),

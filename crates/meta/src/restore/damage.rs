@@ -4,7 +4,7 @@
 //! - A chunk that has been cut short lacks some bytes. The file's record lists those as lost.
 //! - A dense file's chunk that was short before the backup counts as missing, since a returning drive may yet fill it.
 //! - A chunk that has been overwritten is in doubt.
-//! - A file that was being written, and whose writer went on, is *unfinished*. It has lost its tail, as if that writer had died.
+//! - A file that was being written, and whose writer went on, is *unfinished*. It has dropped writes, as if that writer had died.
 //!
 //! Each chunk says when it was last [changed in place](InPlaceChange), so none of this is a guess.
 
@@ -17,7 +17,7 @@ use catena_types::{
 };
 use catena_wire::storage::ChunkCopy;
 
-use crate::tree::{Cause, Change, Doubt, Inode, Tree, WritePattern};
+use crate::tree::{Cause, Change, Doubt, Inode, Purpose, Tree, WritePattern};
 
 /// A generation that no chunk has, so that reading a chunk bound to it is an error.
 const LOST_GENERATION: u64 = 0;
@@ -27,8 +27,8 @@ pub struct BackupTime {
     latest: Epoch,
     /// The write epochs that were in progress.
     open: BTreeMap<InodeId, Epoch>,
-    /// The files among those that had an owner. An owner steps down when it closes its file, but a shared lease lingers.
-    written: BTreeSet<InodeId>,
+    /// The files that had an owner, and the saves that were open. The writers of a shared log lose only what a restore always loses.
+    written: BTreeMap<InodeId, Purpose>,
     /// Storage servers that record no changes in place may have run since.
     pub predates_records: bool,
 }
@@ -47,15 +47,23 @@ impl BackupTime {
     /// `tree` is as the backup has it, and `latest` is the last epoch that was used before the backup began.
     pub fn of(tree: &Tree, latest: Epoch) -> Self {
         let open = tree.write_epochs.iter().map(|(&inode, it)| (inode, it.epoch)).collect();
-        let written =
-            tree.writers.iter().map(|&(inode, _)| inode).filter(|it| tree.write_epochs[it].owned).collect();
+        // A copy of a store, or an earlier format level, does not tell logs from saves, and a log must stay readable.
+        let has_purposes = tree.format_level.allows(Feature::WritersAtBackup) && tree.backups.raises[0] > 0;
+        let purpose_of = |inode| match tree.open_at_backup.get(&inode) {
+            Some(&purpose) => purpose,
+            None if has_purposes => Purpose::Save,
+            None => Purpose::Log,
+        };
+        let owned = tree.writers.iter().map(|&(inode, _)| inode).filter(|it| tree.write_epochs[it].owned);
+        let saves = tree.open_at_backup.iter().filter(|it| *it.1 == Purpose::Save).map(|(&inode, _)| inode);
+        let written = owned.chain(saves).map(|inode| (inode, purpose_of(inode))).collect();
         Self { latest, open, written, predates_records: !tree.format_level.allows(Feature::Doubts) }
     }
 
     /// Whether the chunk has bytes that its file lacks, although that file was being written at the backup.
     pub fn shows_unfinished(&self, tree: &Tree, copy: &ChunkCopy) -> bool {
         let ChunkId { inode, generation, index } = copy.chunk;
-        if !self.written.contains(&inode) || copy.chunk.is_fence() {
+        if !self.written.contains_key(&inode) || copy.chunk.is_fence() {
             return false;
         }
         let Some(file) = tree.inodes.get(&inode) else { return false };
@@ -64,8 +72,12 @@ impl BackupTime {
             generation >= tree.frozen_below(inode)
                 && copy.length > FilePart::of(file.record.size, index, false).length
         } else {
-            generation >= self.open[&inode].0 && copy.length > 0
+            generation >= self.open.get(&inode).map_or(self.latest.0 + 1, |it| it.0) && copy.length > 0
         }
+    }
+
+    pub fn is_log(&self, unfinished: InodeId) -> bool {
+        self.written[&unfinished] == Purpose::Log
     }
 
     /// For a chunk that the tree names. `change` is its last change in place.

@@ -211,6 +211,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     tree.range_leases.clear();
     tree.early_appends.clear();
     tree.silences.clear();
+    tree.open_at_backup.clear();
     for state in tree.sync_states.values_mut() {
         *state = SyncState { dropped: state.dropped, ..SyncState::default() };
     }
@@ -317,7 +318,7 @@ async fn write_log(leader: &Leader, tree: &Tree, era: Era) -> Result<u64> {
     Ok(log.revision())
 }
 
-/// The files may be logs, which must stay readable and keep no directory from being renamed for good.
+/// Logs must stay readable, and keep no directory from being renamed for good.
 fn record_lost_tails(tree: &mut Tree, era: Era, mut files: BTreeSet<InodeId>) {
     if tree.format_level.allows(Feature::StoredFlaws) {
         files.retain(|inode| tree.sync_states.get(inode).is_none_or(|it| it.dropped.is_none()));

@@ -65,7 +65,9 @@ pub async fn record_damage(
     let listed = BTreeSet::from_iter(paths.iter().cloned());
     let unlisted = tree.find_below(guard.volume.root(), &unfinished).into_values();
     paths.extend(unlisted.filter(|path| !listed.contains(path)));
-    super::record_lost_tails(tree, era, unfinished);
+    let (logs, saves) = unfinished.into_iter().partition(|&file| backup.is_log(file));
+    super::record_lost_tails(tree, era, logs);
+    super::record_dropped(tree, era, saves);
     let chains = BTreeSet::from_iter(changed.iter().filter(|it| it.is_overwritten).map(|it| it.chain));
     for chains in Vec::from_iter(chains).chunks(MAX_CHAINS_ASKED) {
         let order = Request::Admin(Admin::AnnounceDoubts(versions(guard, chains).await?));

@@ -103,6 +103,8 @@ pub struct Tree {
     pub snapshots: Snapshots,
     pub frozen: FrozenChunks,
     pub backups: Backups,
+    /// The files that were open for writing when the latest backup began. Empty once that is complete.
+    pub open_at_backup: BTreeMap<InodeId, Purpose>,
     /// By their first chunk. No two rows overlap.
     pub replaced: BTreeMap<ChunkId, Replaced>,
     /// With how many backups had been completed by then.
@@ -250,6 +252,7 @@ impl Tree {
                 });
             }
             Change::Doubts { chain, doubts } => self.doubts.set(chain, doubts),
+            Change::OpenAtBackup { inode, purpose } => set(&mut self.open_at_backup, inode, purpose),
             Change::Backups(backups) => self.set_backups(backups),
             Change::Replaced { first, replaced } => self.set_replaced(first, replaced),
             Change::Displaced { file, after_backups } => self.set_displaced(file, after_backups),

@@ -420,6 +420,16 @@ pub enum Change {
     Mapper { inode: InodeId, client: ClientId, mapper: Option<Mapper> },
     /// All of one client's advisory locks on an inode. Needs `Feature::LocksOfOneClient`.
     LocksOfClient { inode: InodeId, client: ClientId, locks: Vec<Lock> },
+    /// How a file was being written when a backup began. Needs `Feature::WritersAtBackup`.
+    OpenAtBackup { inode: InodeId, purpose: Option<Purpose> },
+}
+
+/// What a file is open for, as far as meta can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Some descriptor appends to it. It is of use without its end.
+    Log,
+    Save,
 }
 
 /// A client that may have a file mapped for writing.

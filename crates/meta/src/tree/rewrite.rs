@@ -207,6 +207,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
         client,
         mapper: Some(mapper),
     }));
+    for (&inode, &purpose) in &tree.open_at_backup {
+        changes.push(Change::OpenAtBackup { inode, purpose: Some(purpose) });
+    }
     for (&inode, flaw) in &tree.flaws {
         changes.push(Change::Flaw { inode, flaw: Some(flaw.clone()) });
     }

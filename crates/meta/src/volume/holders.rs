@@ -20,6 +20,8 @@ pub struct Leases {
     /// Never iterated, so that the volume's behaviour does not depend on the hash.
     inodes: HashMap<InodeId, Holders>,
     count: usize,
+    /// The holds whose clients have the file open for writing, or to append.
+    writable: BTreeSet<(InodeId, ClientId)>,
     /// Present only while the calls that waited for it are attempted.
     pub report: Option<Report>,
     /// Likewise: the client that has just confirmed its locks on an inode, and the serial of the query.
@@ -130,7 +132,18 @@ impl Leases {
         if let Holders::Many(set) = holders {
             set.index(client, &before.unwrap_or_default(), &after);
         }
+        let is_writable = |hold: &Hold| hold.is_writer || hold.is_appender;
+        match (before.as_ref().is_some_and(is_writable), is_writable(&after)) {
+            (false, true) => _ = self.writable.insert((inode, client)),
+            (true, false) => _ = self.writable.remove(&(inode, client)),
+            _ => {}
+        }
         (before.as_ref().map(Hold::rights), after.rights())
+    }
+
+    /// The files that clients have reported as open for writing. An owner need not report.
+    pub fn open_for_writing(&self) -> impl Iterator<Item = InodeId> {
+        self.writable.iter().map(|&(inode, _)| inode)
     }
 
     /// For a hold that exists, and has no rights left.

@@ -62,6 +62,7 @@ mod losses_below;
 mod lost_files;
 mod mappers;
 mod namespace;
+mod open_at_backup;
 mod preallocations;
 mod proposals;
 mod queues;
@@ -383,6 +384,7 @@ impl Volume {
             }
             Request::KeepForBackup { is_complete } => {
                 self.keep_for_backup(is_complete);
+                self.record_open_files(is_complete);
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
             Request::Judge(query) => self.reply_when_durable(ticket, self.judge(query).map(Reply::Verdict)),
