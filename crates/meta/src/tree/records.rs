@@ -244,7 +244,7 @@ pub struct Snapshot {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Omissions {
     pub count: u64,
-    /// The first of them. Those that were left out come before the others. From format level 8, more follow with empty paths.
+    /// The first of them. Those that were left out come before the others. From format level 8, more follow than are listed.
     pub files: Vec<Omission>,
 }
 

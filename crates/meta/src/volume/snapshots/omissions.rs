@@ -16,8 +16,10 @@ use catena_wire::meta::{Error, MAX_OMISSIONS, Name, Omission, Reply, Requester, 
 use crate::tree::{Change, Omissions, Tree};
 use crate::volume::Volume;
 
-/// The most files that a record identifies. Only the first [`MAX_OMISSIONS`] have paths, and the rest serve retention.
+/// The most files that a record identifies. Only the first [`MAX_OMISSIONS`] are listed, and the rest serve retention.
 const MAX_RECORDED: usize = 1 << 14;
+/// The same for the paths of that rest.
+const MAX_UNLISTED_PATH_BYTES: usize = 2 << 20;
 
 /// The omissions of each snapshot that has any, by its ID.
 pub type OmissionsById = BTreeMap<u64, Omissions>;
@@ -57,24 +59,25 @@ impl Volume {
         mut paths: BTreeMap<InodeId, Name>,
     ) -> Omissions {
         let all = || left_out.iter().chain(flawed.difference(left_out)).copied();
-        let unnamed = all().take(MAX_OMISSIONS).filter(|file| !paths.contains_key(file));
+        // The previous release would list them all.
+        let limit =
+            if self.tree.format_level.allows(Feature::StoredFlaws) { MAX_RECORDED } else { MAX_OMISSIONS };
+        let unnamed = all().take(limit).filter(|file| !paths.contains_key(file));
         let found = self.tree.find_below(root, &unnamed.collect()).into_iter();
         paths.extend(found.map(|(file, path)| (file, self.tree.relative_to(root, path))));
-        let describe = |inode| {
-            let (path, has_other_names) =
-                (paths.get(&inode)?.clone(), self.tree.record(inode).ok()?.links > 1);
-            Some(Omission { inode, path, is_left_out: left_out.contains(&inode), has_other_names })
+        let describe = |inode| Omission {
+            inode,
+            path: paths.get(&inode).cloned().unwrap_or_default(),
+            is_left_out: left_out.contains(&inode),
+            has_other_names: self.tree.record(inode).is_ok_and(|it| it.links > 1),
         };
-        let mut files = Vec::from_iter(all().take(MAX_OMISSIONS).filter_map(describe));
-        // The previous release would list these too.
-        if self.tree.format_level.allows(Feature::StoredFlaws) {
-            files.extend(all().take(MAX_RECORDED).skip(MAX_OMISSIONS).map(|inode| Omission {
-                inode,
-                path: Name::new(),
-                is_left_out: left_out.contains(&inode),
-                has_other_names: false,
-            }));
-        }
+        let mut files =
+            Vec::from_iter(all().take(MAX_OMISSIONS).map(describe).filter(|it| !it.path.is_empty()));
+        let mut bytes = 0;
+        files.extend(all().take(limit).skip(MAX_OMISSIONS).map(describe).take_while(|it| {
+            bytes += it.path.len();
+            bytes <= MAX_UNLISTED_PATH_BYTES
+        }));
         Omissions { count: all().count() as u64, files }
     }
 
@@ -123,7 +126,7 @@ impl Volume {
         let found = self.tree.snapshots.in_container(container).find(|(_, snapshot)| snapshot.name == name);
         let omissions = self.omissions_of(found.ok_or(Error::NoSnapshot)?.0);
         let named = omissions.into_iter().flat_map(|it| &it.files).filter(|it| !it.path.is_empty());
-        Ok(Reply::Omissions(named.cloned().collect()))
+        Ok(Reply::Omissions(named.take(MAX_OMISSIONS).cloned().collect()))
     }
 
     /// Those of a schedule's snapshots, given oldest first, that it may delete while it keeps the newest `keep`.

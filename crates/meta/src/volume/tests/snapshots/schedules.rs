@@ -191,6 +191,26 @@ fn the_last_snapshot_with_a_whole_file_of_that_name_stays_too() {
 }
 
 #[test]
+fn the_last_snapshot_with_a_whole_file_of_that_name_stays_beside_more_files_than_are_listed() {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(catena_types::FormatLevel::NEWEST);
+    for number in 0..MAX_OMISSIONS {
+        let log = rig.make(ROOT, &format!("log-{number}"), Kind::File);
+        rig.volume.record_dropped(log, Unsynced::Appends);
+    }
+    rig.make(ROOT, "checkpoint", Kind::File);
+    rig.call(B, schedule(ROOT, 2, Requester::ROOT)).unwrap();
+    rig.pass(INTERVAL / 4);
+    let whole = rig.snapshot_names(ROOT).remove(0);
+    rig.call(A, unlink("checkpoint")).unwrap();
+    let short = rig.make(ROOT, "checkpoint", Kind::File);
+    rig.volume.record_dropped(short, Unsynced::Writes);
+    rig.pass(INTERVAL * 5);
+    let names = rig.snapshot_names(ROOT);
+    assert_eq!((&names[0], names.len()), (&whole, 3));
+}
+
+#[test]
 fn a_schedule_keeps_its_oldest_snapshots_until_an_abandoned_chains_files_are_known() {
     let mut rig = Rig::with_snapshots();
     let owned = rig.make_owned(B, "file");
