@@ -212,6 +212,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
     tree.early_appends.clear();
     tree.silences.clear();
     tree.open_at_backup.clear();
+    tree.latest_loss = None;
     for state in tree.sync_states.values_mut() {
         *state = SyncState { dropped: state.dropped, ..SyncState::default() };
     }

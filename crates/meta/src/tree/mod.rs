@@ -111,6 +111,8 @@ pub struct Tree {
     pub displaced: BTreeMap<Displaced, u64>,
     /// The first of each run of chunks that a restore or a check found lost, for as long as a file has it.
     pub lost_chunks: BTreeMap<ChunkId, LostChunk>,
+    /// `None` if no leader has dated a loss since the last restore.
+    pub latest_loss: Option<LatestLoss>,
     /// The revision from which on the end of each write epoch has been recorded.
     pub writes_recorded_from: Option<u64>,
     /// By the inode that created the chunks. Few inodes have one.
@@ -253,6 +255,7 @@ impl Tree {
             }
             Change::Doubts { chain, doubts } => self.doubts.set(chain, doubts),
             Change::OpenAtBackup { inode, purpose } => set(&mut self.open_at_backup, inode, purpose),
+            Change::LatestLoss(loss) => self.latest_loss = Some(loss),
             Change::Backups(backups) => self.set_backups(backups),
             Change::Replaced { first, replaced } => self.set_replaced(first, replaced),
             Change::Displaced { file, after_backups } => self.set_displaced(file, after_backups),

@@ -1,5 +1,6 @@
 //! What is stored. These types are the format of the log: add variants at the end, and change none.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::ops::Range;
 
@@ -422,6 +423,16 @@ pub enum Change {
     LocksOfClient { inode: InodeId, client: ClientId, locks: Vec<Lock> },
     /// How a file was being written when a backup began. Needs `Feature::WritersAtBackup`.
     OpenAtBackup { inode: InodeId, purpose: Option<Purpose> },
+    /// Needs `Feature::DatedLosses`.
+    LatestLoss(LatestLoss),
+}
+
+/// When a volume last learned that files lack bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatestLoss {
+    pub noticed: Epoch,
+    /// The abandoned chains that it knew of by then.
+    pub abandoned: BTreeSet<ChainId>,
 }
 
 /// What a file is open for, as far as meta can tell.

@@ -156,6 +156,7 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
         .extend((tree.format_level > FormatLevel::FIRST).then_some(Change::FormatLevel(tree.format_level)));
     changes.extend(tree.bytes_when_limited.map(|bytes| Change::BytesWhenLimited(Some(bytes))));
     changes.extend((tree.backups.below > 0).then_some(Change::Backups(tree.backups)));
+    changes.extend(tree.latest_loss.clone().map(Change::LatestLoss));
     changes.extend(tree.writes_recorded_from.map(Change::WritesRecordedFrom));
     for (&chain, doubts) in &tree.doubts.chains {
         changes.push(Change::Doubts { chain, doubts: doubts.clone() });

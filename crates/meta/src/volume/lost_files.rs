@@ -7,7 +7,7 @@ use catena_wire::meta::{LostChunk, Reply, SearchCursor};
 
 use super::Volume;
 use super::writing::indexes;
-use crate::tree::Change;
+use crate::tree::{Change, LatestLoss};
 
 /// The most inodes and runs that one tick looks at, give or take one file's.
 const CHECKED_PER_TICK: usize = 10_000;
@@ -44,8 +44,27 @@ impl Volume {
     /// If files may be lost, an epoch by which all of them were.
     pub(super) fn lost_files_noticed(&self) -> Option<Epoch> {
         let term_began = Epoch(self.serial >> Epoch::TERM_SHIFT << Epoch::TERM_SHIFT);
-        let latest = term_began.max(self.abandoned.noticed).max(self.abandoned.last_missing);
-        self.may_have_lost_files().then_some(latest)
+        let unstored = || term_began.max(self.abandoned.noticed).max(self.abandoned.last_missing);
+        self.may_have_lost_files().then(|| self.stored_date_of_losses().unwrap_or_else(unstored))
+    }
+
+    /// `None` unless it covers all that this leader knows of.
+    fn stored_date_of_losses(&self) -> Option<Epoch> {
+        let stored = self.tree.latest_loss.as_ref()?;
+        (stored.noticed >= self.abandoned.last_missing && self.abandoned.chains.is_subset(&stored.abandoned))
+            .then_some(stored.noticed)
+    }
+
+    /// Without this record, each new leader would date the losses to its own start, and schedules would keep ever more snapshots.
+    pub(super) fn store_date_of_losses(&mut self) {
+        if self.tree.format_level.allows(Feature::DatedLosses)
+            && self.stored_date_of_losses().is_none()
+            && let Some(noticed) = self.lost_files_noticed()
+        {
+            let mut abandoned = self.abandoned.chains.clone();
+            abandoned.extend(self.tree.latest_loss.iter().flat_map(|it| &it.abandoned));
+            self.change(Change::LatestLoss(LatestLoss { noticed, abandoned }));
+        }
     }
 
     /// Takes in the chain table's list, which only grows while this process runs.
@@ -119,6 +138,8 @@ impl Volume {
                 }
             }
         }
+        // A new leader would not notice that the stored date is older than these rows.
+        self.store_date_of_losses();
     }
 
     /// Removes the rows whose chunks have all been found intact or are no longer used, as after a merge with a returning drive,

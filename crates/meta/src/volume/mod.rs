@@ -459,6 +459,7 @@ impl Volume {
         self.tick_lost_chunks();
         self.tick_doubts();
         self.tick_abandoned_chains();
+        self.store_date_of_losses();
         // Whatever waits for time to pass is simply attempted again. Of a queue, that is only the front.
         self.waiters.wake_all();
         self.waiters.wake_blocked();

@@ -4,8 +4,8 @@
 //! be hours before the operator accepts it. The chain table does not show that, since a chain keeps its dead members. So a schedule
 //! deletes nothing until the manager has just been asked.
 //!
-//! Invariant: while any chain is down or any file is damaged, the snapshots from before the latest such event stay. Only a doubt's
-//! date is stored. A new leader dates the other losses to its own start, and so keeps more.
+//! Invariant: while any chain is down or any file is damaged, the snapshots from before the latest such event stay. A new leader dates
+//! an outage to its own start, and so keeps more. Below format level 8 it does that for lost chunks too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -227,6 +227,30 @@ fn a_schedule_keeps_its_oldest_snapshots_until_an_abandoned_chains_files_are_kno
 }
 
 #[test]
+fn a_failover_keeps_no_more_snapshots_for_an_old_loss_and_a_new_loss_does() {
+    let mut rig = Rig::new();
+    rig.volume.raise_format_level(catena_types::FormatLevel::NEWEST);
+    let lose = |rig: &mut Rig, inode| {
+        let run = rig.volume.tree.inodes[&inode].layout.runs()[0].clone();
+        let chunk = catena_types::ChunkId { inode, generation: run.generation, index: 0 };
+        let lost = catena_wire::meta::LostChunk { end: 1, is_partial: false };
+        rig.volume.record_losses(vec![(chunk, Some(lost))]);
+    };
+    let files = ["first", "second"].map(|name| rig.make_written(name, 10));
+    let tree = rig.make(ROOT, "tree", Kind::Directory);
+    rig.call(A, schedule(tree, 1, Requester::ROOT)).unwrap();
+    rig.pass(INTERVAL / 4);
+    for (file, kept) in files.into_iter().zip([2, 3]) {
+        lose(&mut rig, file);
+        for _ in 0..3 {
+            rig.pass(INTERVAL * 2);
+            assert_eq!(rig.snapshot_names(tree).len(), kept);
+            rig.fail_over_and_rejoin();
+        }
+    }
+}
+
+#[test]
 fn a_schedule_keeps_the_snapshots_from_before_an_outage_until_it_ends() {
     for down_chains in [Some(vec![7]), None] {
         let mut rig = Rig::with_snapshots();
