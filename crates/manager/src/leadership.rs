@@ -295,6 +295,7 @@ pub fn encode(changes: &[Change]) -> Batch {
             Key::FormatLevel => FORMAT_LEVEL_KEY.into(),
             Key::Departures(id) => format!("{RECORDS}departures/{:x}", id.0),
             Key::Settled(id) => format!("{RECORDS}settled/{:x}", id.0),
+            Key::CommitSequences => format!("{RECORDS}commit-sequences"),
             Key::Skipped(id) => format!("{RECORDS}skipped/{}", id.0),
             Key::Rollbacks(id) => format!("{RECORDS}rollbacks/{}", id.0),
             Key::Preallocated(volume) => format!("{RECORDS}preallocated/{volume}"),

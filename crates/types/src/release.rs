@@ -112,6 +112,8 @@ pub enum Feature {
     LocksOfOneClient,
     /// Meta stores which files are open for writing during a backup. An earlier release cannot read that record.
     WritersAtBackup,
+    /// The manager stores many drives' commit sequences in one record. An earlier manager cannot read it.
+    CommitSequencesTogether,
     /// Meta stores when a volume last lost bytes. An earlier release cannot read that record.
     DatedLosses,
 }
@@ -137,6 +139,7 @@ impl Feature {
             Self::NamesOfLeftOutFiles => FormatLevel(8),
             Self::StoredFlaws => FormatLevel(8),
             Self::WritersAtBackup => FormatLevel(8),
+            Self::CommitSequencesTogether => FormatLevel(8),
             Self::DatedLosses => FormatLevel(8),
             Self::ComparedCopies => FormatLevel(7),
             Self::LeasesThroughOutages | Self::SettledFiles | Self::CutThrough => FormatLevel(8),

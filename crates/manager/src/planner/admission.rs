@@ -15,16 +15,12 @@ use catena_wire::manager::Response;
 use tracing::{info, warn};
 
 use super::domains;
-use super::fleet::{Report, Server};
+use super::fleet::Server;
 use super::record::{Intent, Key, Record, ServerId, ServerRecord, TargetRecord};
 use super::{Batch, Planner};
 
 pub(super) const MAX_REGISTRATIONS: usize = 4096;
 const MAX_TARGETS_PER_SERVER: usize = 256;
-
-/// The most commit sequences that are saved each second. A small cluster's are then at most a second old, and
-/// a large cluster's cost the store a bounded number of writes.
-const COMMIT_SEQUENCES_PER_SECOND: usize = 128;
 
 /// A process that waits for its name, or for a drive, to be recorded as its own.
 #[derive(Clone, Debug)]
@@ -263,27 +259,6 @@ impl Planner {
         self.fleet.record_heartbeat(id);
         self.absorb(id, heartbeat);
         self.watch_server(id);
-    }
-
-    pub(super) fn record_commit_sequences(&mut self, batch: &mut Batch) {
-        let targets = &self.fleet.targets;
-        let (earlier, later) =
-            targets.as_slice().split_at(targets.partition_point(|&id, _| id <= self.commit_sequence_cursor));
-        let round_robin = later.values().chain(earlier.values());
-        for target in round_robin
-            .filter(|target| target.report.commit_sequence > target.record.commit_sequence)
-            .take(COMMIT_SEQUENCES_PER_SECOND)
-        {
-            self.commit_sequence_cursor = target.record.id;
-            if !batch.has(Key::Target(target.record.id)) {
-                let Report { commit_sequence, free_bytes, .. } = target.report;
-                batch.put(Record::Target(TargetRecord {
-                    commit_sequence,
-                    free_bytes,
-                    ..target.record.clone()
-                }));
-            }
-        }
     }
 }
 

@@ -72,6 +72,7 @@
 mod absentees;
 mod admin;
 mod admission;
+mod commit_sequences;
 mod departures;
 mod disposal;
 mod domains;
@@ -229,6 +230,8 @@ pub struct Planner {
     scan_cursor: usize,
     scans: usize,
     commit_sequence_cursor: TargetId,
+    /// The store has a [`Record::CommitSequences`].
+    has_commit_sequences: bool,
     next_scan: Moment,
     next_maintenance: Moment,
     /// Varies the sample from which spares are picked.
@@ -317,6 +320,7 @@ impl Planner {
             scan_cursor: 0,
             scans: 0,
             commit_sequence_cursor: TargetId::default(),
+            has_commit_sequences: false,
             next_scan: now,
             next_maintenance: now,
             round: 0,
@@ -430,6 +434,7 @@ impl Planner {
                 (None, Key::Skipped(chain)) => _ = self.skipped.remove(&chain),
                 (None, Key::Departures(target)) => _ = self.departures.remove(&target),
                 (None, Key::Settled(target)) => _ = self.settled.remove(&target),
+                (None, Key::CommitSequences) => self.has_commit_sequences = false,
                 (None, _) => self.fleet.remove(key),
             }
         }
@@ -460,6 +465,7 @@ impl Planner {
             Record::FormatLevel(level) => self.upgrade.level = level,
             Record::Departures(target, departures) => _ = self.departures.insert(target, departures),
             Record::Settled(target, moments) => _ = self.settled.insert(target, moments),
+            Record::CommitSequences(all) => self.apply_commit_sequences(all),
             Record::Skipped(chain, runs) => _ = self.skipped.insert(chain, runs),
             Record::Rollbacks(chain, rollbacks) => _ = self.rollbacks.insert(chain, rollbacks),
             Record::Preallocated(volume, bytes) => self.claims.apply_stored(volume, bytes, self.now),

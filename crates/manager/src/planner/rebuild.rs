@@ -74,6 +74,8 @@ impl TableRebuild {
                 // Each volume's leader reports its own.
                 Record::Preallocated(..) => {}
                 Record::Departures(..) | Record::Settled(..) | Record::Skipped(..) => {}
+                // A backup is far older than the seconds that these add to the targets' records.
+                Record::CommitSequences(_) => {}
             }
         }
         rebuild.discard_tokens_of_unproven(&holders);

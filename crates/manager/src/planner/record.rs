@@ -32,6 +32,7 @@ pub enum Key {
     Preallocated(u16),
     Skipped(ChainId),
     Settled(TargetId),
+    CommitSequences,
 }
 
 /// One entry in the manager's store. This is a stored format: a new layout must be a new variant, added at
@@ -59,6 +60,9 @@ pub enum Record {
     Skipped(ChainId, Vec<(Version, Version)>),
     /// Until when a target's copies were settled. Needs `Feature::SettledFiles`.
     Settled(TargetId, Departures),
+    /// The commit sequences that are newer than their targets' records, each with its drive incarnation. Needs
+    /// `Feature::CommitSequencesTogether`.
+    CommitSequences(Vec<(TargetId, u32, u64)>),
 }
 
 impl Record {
@@ -76,6 +80,7 @@ impl Record {
             Self::FormatLevel(_) => Key::FormatLevel,
             Self::Departures(target, _) => Key::Departures(*target),
             Self::Settled(target, _) => Key::Settled(*target),
+            Self::CommitSequences(_) => Key::CommitSequences,
             Self::Skipped(chain, _) => Key::Skipped(*chain),
             Self::Rollbacks(chain, _) => Key::Rollbacks(*chain),
             Self::ForgottenVolumes(_) => Key::ForgottenVolumes,
@@ -107,6 +112,7 @@ pub fn first_misfit(records: &[Record]) -> Option<Key> {
             | Record::Volume(..)
             | Record::FormatLevel(_)
             | Record::ForgottenVolumes(_)
+            | Record::CommitSequences(_)
             | Record::Preallocated(..) => true,
             Record::Rollbacks(chain, _) | Record::Skipped(chain, _) => keys.contains(&Key::Chain(*chain)),
         };

@@ -416,6 +416,29 @@ fn old_copies_bring_the_chain_back_at_the_operators_word_with_a_warning() {
 }
 
 #[test]
+fn every_drive_of_a_large_cluster_that_loses_its_last_seconds_is_known_for_an_old_copy() {
+    let (servers, drives) = (80, 4);
+    let mut cluster =
+        Cluster::with(servers, drives, Settings { chains_per_target: 1, ..Settings::default() });
+    cluster.nodes[0].heartbeat.format_level = catena_types::FormatLevel::NEWEST;
+    cluster.until(seconds(5), |it| it.planner.format_level() == catena_types::FormatLevel::NEWEST);
+    let commit_sequences = |cluster: &Cluster| {
+        Vec::from_iter(cluster.nodes.iter().flat_map(|it| &it.heartbeat.targets).map(|it| it.commit_sequence))
+    };
+    let kept = commit_sequences(&cluster);
+    cluster.run(ms(1500));
+    cluster.set(0..servers, State::Killed);
+    cluster.fail_over(false);
+    for (drive, sequence) in cluster.nodes.iter_mut().flat_map(|it| &mut it.heartbeat.targets).zip(kept) {
+        drive.commit_sequence = sequence;
+    }
+    (0..servers).for_each(|index| reboot(&mut cluster, index));
+    cluster.run(seconds(5));
+    let is_old_copy = |record: &&Record| matches!(record, Record::Target(it) if it.trusted_from > 0);
+    assert_eq!(cluster.back_up().iter().filter(is_old_copy).count(), servers * usize::from(drives));
+}
+
+#[test]
 fn an_old_copy_is_compared_in_the_background_first_if_no_holder_is_proven() {
     let (mut cluster, [.., tail]) = two_return(3);
     assert_waits(&mut cluster);
