@@ -17,7 +17,7 @@ use catena_types::{
 };
 use catena_wire::storage::ChunkCopy;
 
-use crate::tree::{Cause, Change, Doubt, Inode, Purpose, Tree, WritePattern};
+use crate::tree::{Cause, Change, Doubt, Inode, LastWrite, Purpose, Tree, WritePattern};
 
 /// A generation that no chunk has, so that reading a chunk bound to it is an error.
 const LOST_GENERATION: u64 = 0;
@@ -140,16 +140,16 @@ impl Damage {
         others
     }
 
-    pub fn record_all(mut all: Vec<Self>, tree: &mut Tree) {
+    pub fn record_all(mut all: Vec<Self>, tree: &mut Tree, era: Era) {
         all.sort_by_key(|it| it.chunk);
         for of_file in all.chunk_by(|one, next| one.chunk.inode == next.chunk.inode) {
-            record_overwritten(tree, of_file[0].chunk.inode, of_file);
+            record_overwritten(tree, era, of_file[0].chunk.inode, of_file);
             record_lost(tree, of_file[0].chunk.inode, of_file);
         }
     }
 }
 
-fn record_overwritten(tree: &mut Tree, inode: InodeId, damage: &[Damage]) {
+fn record_overwritten(tree: &mut Tree, era: Era, inode: InodeId, damage: &[Damage]) {
     let overwritten = damage.iter().filter(|it| it.is_overwritten);
     let mut chunks = BTreeSet::from_iter(overwritten.map(|it| (it.chunk.generation, it.chunk.index)));
     if !chunks.is_empty() {
@@ -157,6 +157,9 @@ fn record_overwritten(tree: &mut Tree, inode: InodeId, damage: &[Damage]) {
         chunks.extend(history.changed_since_backup);
         history.changed_since_backup = chunks.into_iter().collect();
         tree.apply(Change::WriteHistory { inode, history: Some(history) });
+        // Once these bytes have been accepted, a copy from before the restore may lack them.
+        let pattern = tree.inodes[&inode].last_write.pattern().min(WritePattern::Dense);
+        tree.apply(Change::LastWrite { inode, last_write: LastWrite::new(era.first_revision(), pattern) });
     }
 }
 

@@ -80,7 +80,7 @@ pub async fn record_damage(
         // Until then a replica may serve its chain's old version, at which hosts ask about no doubt.
         tokio::time::sleep(super::STORAGE_LEASE_ENDS_AFTER).await;
     }
-    Damage::record_all(changed, tree);
+    Damage::record_all(changed, tree, era);
     let row = |is_partial| move |(_, chunk): (ChainId, ChunkId)| (chunk, is_partial);
     let cut = tree.chunks_with_lost_bytes().into_iter().map(row(true));
     tree.record_lost_chunks(&cut.chain(missing.into_iter().map(row(false))).collect());

@@ -134,7 +134,7 @@ fn check_restore(backup: &Past, chains: &Chains) {
         let copy = chains.copy_of(stored);
         time.damage(&tree, stored.0, &copy, copy.in_place_change?)
     });
-    Damage::record_all(damage.collect(), &mut tree);
+    Damage::record_all(damage.collect(), &mut tree, era);
     CHAINS.into_iter().for_each(|chain| open_doubt(&mut tree, era, chain, ChainVersion(1).next_rollback()));
     for stored @ (chain, chunk) in left {
         let is_in_doubt = matches!(tree.verdict(chain, chunk), Verdict::InDoubt { .. });
