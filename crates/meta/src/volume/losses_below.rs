@@ -128,12 +128,8 @@ impl Volume {
     }
 
     fn report_losses_below(&mut self, waiter: &Waiter, moved: &[InodeId], failed: &[InodeId]) -> Attempt {
-        let mut damaged = BTreeSet::new();
-        if self.tree.doubts.count() > 0 || self.may_have_lost_files() {
-            let links = moved.iter().flat_map(|&directory| self.tree.links_below(directory));
-            let files = Vec::from_iter(links.map(|(_, link)| link.inode));
-            damaged.extend(self.bad_files(waiter, &files, true)?);
-        }
+        let damaged =
+            BTreeSet::from_iter(self.search_for_damage(waiter, moved)?.into_iter().take(MAX_LISTED));
         let logs =
             self.tree.writers.iter().map(|&(file, _)| file).filter(|&it| self.is_log_of_silent_writer(it));
         let lost = self.files_with_dropped_writes().chain(self.files_that_end_short());
@@ -144,12 +140,12 @@ impl Volume {
             (_, found) = self.search_below(waiter, moved, |_| &wanted | &sought)?;
         }
         found.retain(|(file, _), _| wanted.contains(file));
-        let (mut is_refused, mut outcome) = (false, Ok(()));
+        let (mut is_refused, mut outcome) = (!damaged.is_empty(), Ok(()));
         for key @ &(file, _) in found.keys() {
             if self.unreported_loss(file) == Unsynced::Writes || self.ends_short(file) {
                 (is_refused, outcome) = (true, self.make_unreadable(file).and(outcome));
             }
-            is_refused |= damaged.contains(&file) || !self.reported_losses.contains_key(key);
+            is_refused |= !self.reported_losses.contains_key(key);
         }
         outcome?;
         for &(file, _) in found.keys() {

@@ -5,6 +5,8 @@ use catena_wire::meta::Unsynced;
 use super::appends::{order, rejoin_with, write_all};
 use super::writing::shared_file;
 use super::*;
+use crate::tree::Change;
+use crate::volume::searches::Goal;
 use crate::volume::sessions::LEASE_EXPIRES_AFTER;
 
 /// Through a descriptor that has just been opened.
@@ -477,6 +479,36 @@ fn a_large_directory_is_renamed_in_steps_and_a_loss_at_its_end_is_found() {
         assert!(rig.lookup(ROOT, "outside").is_ok());
         let outcome = rig.wait(ticket, 40 * TICK).expect("the rename ends");
         assert_eq!(outcome.err(), has_loss.then_some(Error::DroppedWrites));
+    }
+}
+
+#[test]
+fn a_large_directory_is_checked_for_lost_chunks_in_steps() {
+    for (is_below, is_lost_meanwhile) in [(false, false), (true, false), (true, true)] {
+        let (mut rig, [_, early, late]) = large_directory();
+        let files = ["elsewhere", "shard"].map(|name| rig.make_written(name, 10));
+        let lose = |rig: &mut Rig, inode| {
+            let mut record = rig.volume.tree.inodes[&inode].record.clone();
+            record.set_detail(false, std::iter::once(0..10).collect());
+            rig.volume.change(Change::Inode { inode, record: Some(record) });
+        };
+        if is_below {
+            let directory = if is_lost_meanwhile { early } else { late };
+            rig.call(B, rename(ROOT, "shard", directory, "shard")).unwrap();
+        }
+        files[..if is_lost_meanwhile { 1 } else { 2 }].iter().for_each(|&file| lose(&mut rig, file));
+        let ticket = rig.send(B, rename(ROOT, "job", ROOT, "done"));
+        let is_checking = |rig: &Rig| rig.volume.searches.keys().any(|key| key.2 == Goal::Damage);
+        while !is_checking(&rig) {
+            assert!(rig.wait(ticket, TICK).is_none(), "the check took one step");
+        }
+        assert!(rig.wait(ticket, 2 * TICK).is_none() && rig.lookup(ROOT, "outside").is_ok());
+        if is_lost_meanwhile {
+            let chain = rig.volume.tree.inodes[&files[1]].layout.place(0).unwrap().chain;
+            rig.volume.learn_abandoned_chains(vec![chain]);
+        }
+        let outcome = rig.wait(ticket, 60 * TICK).expect("the rename ends");
+        assert_eq!(outcome.err(), is_below.then_some(Error::DroppedWrites));
     }
 }
 
