@@ -9,14 +9,12 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [The `close` of a descriptor with `O_APPEND` covers no other host's writes](appenders-close-covers-no-other-host.md) | lost data |
 | [For a second after a writer closes a copy of its descriptor, other hosts' writes are not durable](closed-copy-lets-other-hosts-buffer.md) | lost data |
-| [On a large cluster, the writes of the last 22 s can be lost unnoticed if all their drives forget them](commit-counts-are-saved-late-on-a-large-cluster.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
-| [After a restore, a half-written checkpoint can be published with its directory](restored-half-file-passes-for-a-log.md) | lost data |
-| [`rm` and `shutil.move` that wait through a restore can still destroy the only whole checkpoint](tools-outlast-a-restore.md) | lost data |
 | [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
 | [`FIONREAD` stays too large on a host that was frozen during a truncate](fionread-stays-too-large-after-a-freeze.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [A killed process's write can land in some of its chunks only](killed-shared-write-skips-a-chunk.md) | wrong answer |
+| [Drives that return after a volume's restore change its files](merge-after-a-restore-changes-restored-files.md) | wrong answer |
 | [A shared write that gives `ENOSPC` can have stored one of its chunks](refused-shared-write-stores-a-part.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
@@ -39,7 +37,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A creating `open` through an absolute symbolic link can give `ESTALE`](creating-open-through-a-link-gives-estale.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
-| [After a chain is abandoned, each meta failover keeps more snapshots](failovers-pin-snapshots-after-a-loss.md) | other |
 | [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
 | [A container that has ended keeps the space of files that its read proxy had read](finished-container-keeps-deleted-files.md) | broken promise |
 | [Deleted files on a chain that is down hold up the freeing of all space](garbage-on-a-down-chain-holds-up-all-space.md) | broken promise |
@@ -74,8 +71,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: `flush` and `close` succeeded without text that `write` had accepted](flush-succeeded-without-refused-text.md) | lost data |
 | [A full layout dropped writes that had returned](full-layout-dropped-accepted-writes.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
-| [A schedule deleted a checkpoint's last whole snapshot, if its job had removed it before saving again](schedule-sought-a-file-only-by-its-inode.md) | lost data |
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
+| [`rm` and `shutil.move` that waited through a restore destroyed the only whole checkpoint](tools-outlast-a-restore.md) | lost data |
 | [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
 | [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
@@ -92,7 +89,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The manager fell behind its requests when a rack died](manager-fell-behind-when-a-rack-died.md) | hang or crash |
 | [`mmap` on a mount deadlocks with the same process's Python client](mmap-deadlocks-with-the-package.md) | hang or crash |
 | [A read never returned while its file was often touched or reopened](read-starved-by-recalls.md) | hang or crash |
-| [Renaming a directory of millions of files can stop its volume](rename-of-a-large-directory-stops-its-volume.md) | hang |
 | [Some partial faults stall calls without limit](some-partial-faults-stall-without-limit.md) | hang or crash |
 | [A user who starves her own thread holds up the writes that extend a file](starved-caller-holds-up-a-growing-file.md) | hang |
 | [Truncates of a file that other hosts map can stall all its calls](truncate-held-up-other-hosts.md) | hang or crash |
@@ -168,6 +164,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`close` succeeded while another host's slice was unsaved](close-ignored-another-hosts-slice.md) | lost data |
 | [`close` and `syncfs` succeeded after the writer's own chunks had been destroyed](close-vouches-for-destroyed-chunks.md) | lost data |
 | [Closing a client hid dropped writes](closing-a-client-hid-dropped-writes.md) | lost data |
+| [On a large cluster, the writes of the last 22 s could be lost unnoticed if all their drives forget them](commit-counts-are-saved-late-on-a-large-cluster.md) | lost data |
 | [A copy into part of a page discarded the stores to the rest of it](copy-discards-stores.md) | lost data |
 | [`copy_file_range` was made twice, and undid another host's later write](copy-was-made-twice.md) | lost data |
 | [A core file was empty if another signal was pending](core-file-was-empty-beside-a-pending-signal.md) | lost data |
@@ -295,6 +292,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A restore destroyed bytes that had survived](restore-destroyed-bytes-that-survived.md) | lost data |
 | [After a restore, a file that was replaced by rename has lost both its versions](restore-loses-a-file-replaced-by-rename.md) | lost data |
 | [A restore replaced a running volume if the manager restarted](restore-replaced-a-running-volume.md) | lost data |
+| [After a restore, a half-written checkpoint could be published with its directory](restored-half-file-passes-for-a-log.md) | lost data |
 | [SIGTERM loses writes after a program has restored its default](restored-handler-loses-writes-at-sigterm.md) | lost data |
 | [`restore table` erased the servers that the backup lacked](restored-table-erased-the-new-servers.md) | lost data |
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
@@ -304,6 +302,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A chain that resumes from an older copy loses a fence, and the fenced write lands](rollback-loses-a-fence.md) | lost data |
 | [A schedule deleted the only snapshot that had a file's good version](schedule-deleted-a-files-last-good-snapshot.md) | lost data |
 | [While dead chains await the operator, a schedule deletes the snapshots that could restore their files](schedule-deletes-snapshots-while-chains-are-down.md) | lost data |
+| [A schedule deleted a checkpoint's last whole snapshot, if its job had removed it before saving again](schedule-sought-a-file-only-by-its-inode.md) | lost data |
 | [A scheduled snapshot failed a cut-off host's descriptors, and dropped its stores](schedule-took-a-cut-off-hosts-synced-files.md) | lost data |
 | [A search that missed a file on an abandoned chain ended the checks of syncs and renames](search-misses-a-file-on-an-abandoned-chain.md) | lost data |
 | [A repeated move between volumes published a file with dropped writes](second-move-published-a-file-with-dropped-writes.md) | lost data |
@@ -346,6 +345,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Writers of a shared file that were cut off together lost their unsynced slices](writers-cut-off-together-lost-their-slices.md) | lost data |
 | [A full cluster dropped small writes, and appends to sparse files](writes-were-promised-less-room-than-they-took.md) | lost data |
 | [An absentee's unfinished write was merged although the chain had begun a later one](absentees-write-was-merged-beneath-a-later-one.md) | wrong answer |
+| [A file that was accepted after a restore went back to its old bytes](accepted-file-forgot-its-overwrite.md) | wrong answer |
 | [After `catena accept`, a file whose lost bytes give `EIO` can be published](accepted-file-with-lost-bytes-can-be-published.md) | wrong answer |
 | [Accepting a restored copy accepts its original too](accepting-a-copy-accepts-its-original.md) | wrong answer |
 | [`catena trust --accept-data-loss` also makes volumes go on without their witnesses](accepting-data-loss-dismisses-witnesses.md) | wrong answer |
@@ -642,6 +642,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A refused `drive remove` has removed the drive](refused-drive-remove-removes-the-drive.md) | hang or crash |
 | [Relayed writes stopped for good when a chain's head changed](relay-with-old-chain-table.md) | hang or crash |
 | [`catena remount` hung a mount that its program was stored on](remount-hangs-the-mount-that-holds-its-program.md) | hang or crash |
+| [Renaming a directory of millions of files could stop its volume](rename-of-a-large-directory-stops-its-volume.md) | hang |
 | [A remount succeeds although the new process cannot serve](replacement-is-not-checked-before-it-serves.md) | hang or crash |
 | [Replacing a fragmented file deposed every meta leader in turn](replacing-a-fragmented-file-deposed-every-leader.md) | hang |
 | [After its member restarted, writes to a chain on full drives waited instead of failing](restart-made-writes-to-a-full-chain-wait.md) | hang or crash |
@@ -723,6 +724,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A failed sweep kept a dead writer's chunks for five minutes](failed-sweep-kept-a-dead-writers-chunks.md) | broken promise |
 | [A meta failover forgets the promised room](failover-forgets-promised-room.md) | broken promise |
 | [Each meta failover restarted the wait for a dead host](failover-restarts-the-wait-for-a-dead-host.md) | broken promise |
+| [After a chain is abandoned, each meta failover kept more snapshots](failovers-pin-snapshots-after-a-loss.md) | other |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [Finalising gave up before the drives knew the new level](finalising-gave-up-before-the-drives-knew.md) | needless error |
 | [Adding another cluster's drive takes the server out of service](foreign-drive-takes-its-server-out.md) | broken promise |

@@ -14,4 +14,6 @@ The leap of a rollback was not used, because a chain table that is restored from
 **Cost.** The merge does not wait for the hosts. Each acts when it next fetches the chain table, which it does every second, so it can give the accepted bytes for that long, or until it reaches a manager again.
 In a cluster that has had a rollback, opening a snapshot's file drops its pages unless the mount still has a record of the file.
 
-**Test.** None for what remains, which lasts about a second unless the host is also kept from every manager, and has not been forced. For the fix: `test_a_merge_drops_the_old_bytes_that_a_host_has_cached` in `testing/regressions/test_merged_copies.py`.
+**Left.** To close that window the merged chain must serve nothing until every host has heard, or has lost its leases. The manager does not know the hosts, so each volume's leader would have to collect their answers. That has not been built.
+
+**Test.** For what remains, `test_a_host_that_reaches_no_manager_gives_no_old_bytes_after_a_merge` is expected to fail. For the fix: `test_a_merge_drops_the_old_bytes_that_a_host_has_cached` in `testing/regressions/test_merged_copies.py`.

@@ -1,9 +1,21 @@
 """A doubt ends only when the chain has the lost writes again, and can no longer lose them unnoticed."""
 
 import os
+import time
 
 import pytest
-from harness import MIB, Mapping, attempt, eventually, expect, in_thread, read_file, wait_until, write_file
+from harness import (
+    MIB,
+    Mapping,
+    attempt,
+    eventually,
+    expect,
+    in_thread,
+    known_issue,
+    read_file,
+    wait_until,
+    write_file,
+)
 from harness.lab import Lab
 from harness.older_copies import OTHERS, bring_back_diverged, diverge, lose_for_a_while
 
@@ -74,3 +86,20 @@ def test_a_merge_drops_the_old_bytes_that_a_host_has_cached(lab: Lab, merge: str
     wait_until(is_merged, "another host reads the recovered bytes", 60)
     expect(eventually(lambda: letters() == b"N" * 8), f"the first host reads {letters()!r}")
     expect(letters_when_opened() == b"N" * 4, f"new descriptors give {letters_when_opened()!r}")
+
+
+@known_issue("merge-leaves-old-bytes-in-caches")
+def test_a_host_that_reaches_no_manager_gives_no_old_bytes_after_a_merge(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("file")
+    write_file(here, b"old")
+    lose_for_a_while(lab, lambda: write_file(here, b"new", 0))
+    wait_until(lambda: lab.admin("accept", "--path", "/file", check=False).status == 0, "it is accepted")
+    # The doubt's end recalls the leases that were granted before it.
+    time.sleep(5)
+    file = os.open(there, os.O_RDONLY)
+    assert os.pread(file, 3, 0) == b"old"
+    lab.do("cut", "mount-1", "--from", "manager-0")
+    lab.each("start", *OTHERS)
+    wait_until(lambda: attempt(read_file, here) == b"new", "another host reads the recovered bytes", 60)
+    expect(attempt(os.pread, file, 3, 0, seconds=5) != b"old", "the host reads the old bytes")
