@@ -19,7 +19,7 @@ Stored in the log, that set made every new leader fail a rename again once the h
 
 **A dead host's stores.** A store sends no request, so these were long taken for a limit of the kernel. But Catena knows which hosts have pages of a file that they have open for writing.
 From format level 8, such a host registers with meta before its first page (`meta/src/volume/mappers.rs`). A rename or a link of the file, or of a directory above it, has each such host write its pages back, and takes the stores of one whose session has expired for dropped.
-Nothing is recorded before that call, so a host that was only cut off can return with no error. Files on which a program marks its presence with a lock, to use them as shared memory, are exempt, because their next user rebuilds them.
+Nothing is recorded before that call, so a host that was only cut off can return with no error. A host that dies while it [uses the file as shared memory](small-lock-hid-a-mapping.md) is exempt, because the next user rebuilds the file.
 That costs one commit at the first page fault and one after the last close. The rename also fails if the dead host had synced its stores, or, [once](dead-reader-of-a-writable-mapping-counts-as-a-loss.md), if it had only loaded through a writable descriptor.
 
 The first fault waits for that commit. The table has medians of 60 files, from one run on a busy machine, for `open`, `mmap`, one load and `close`. A commit took about 10 ms.

@@ -10,7 +10,7 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| The rank had locked its slice with `fcntl` | Any lock on a part of a file counted as a sign of shared memory | Only a lock on at most 16 bytes does |
+| The rank had locked its slice with `fcntl` | Any lock on a part of a file counted as a sign of shared memory | [Meta decides, when the host dies](small-lock-hid-a-mapping.md) |
 | The host had also appended to the file | A directory's rename skips the log of a silent writer | Not if the file has a mapper |
 | The file was mapped before `upgrade finalise` | Only a page read registered | The client's maintenance registers too, within 0.25 s of hearing of the level |
 | The serving process had just crashed | A takeover forgot the predecessor's registrations, while its kernel still had the pages | The successor inherits them |

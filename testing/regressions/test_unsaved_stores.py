@@ -128,6 +128,25 @@ def test_a_sync_saves_another_hosts_stores(lab: Lab) -> None:
     expect(found == [b"stored"] * 2, f"the files have {found}")
 
 
+def test_only_a_lasting_shared_lock_makes_a_mapping_count_as_shared_memory(lab: Lab) -> None:
+    lab.up()
+    for name in "alive", "unlocked", "exclusive", "shared":
+        write_file(lab.path(1, name), bytes(PAGE))
+        fcntl.lockf(file := opened(lab.path(0, name)), fcntl.LOCK_EX, 1)
+        Mapping(file, PAGE).store(0, b"stored")
+        if name != "exclusive":
+            fcntl.lockf(file, fcntl.LOCK_SH if name == "shared" else fcntl.LOCK_UN, 1)
+        Mapping(file, PAGE).store(0, b"second")
+    os.rename(lab.path(1, "alive"), final := lab.path(1, "final"))
+    lab.kill("mount-0")
+    wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+
+    expect(read_file(final, 0, 6) == b"second", "the rename has not saved a living host's stores")
+    for name in "unlocked", "exclusive", "shared":
+        outcome = attempt(os.rename, lab.path(1, name), final)
+        expect(is_eio(outcome) == (name != "shared"), f"the rename of the {name} file gives {outcome}")
+
+
 def test_a_dead_hosts_loads_fail_one_call_and_its_stores_every_call(lab: Lab) -> None:
     lab.up()
     lab.path(0, "tree").mkdir()

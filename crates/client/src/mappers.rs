@@ -3,8 +3,6 @@
 //! A store sends no request. So before a file that is open for reading and writing gets its first page, its host registers as a *mapper*.
 //! `numpy.memmap` maps that way to read, too. So the host also says whether it *expects stores*: it has written pages back, or has read
 //! blank ones, which programs map in order to fill them. That decides only how hard the host's death is reported.
-//!
-//! Programs that share memory through a file rebuild it after a host's death, and are not registered.
 
 use std::sync::Arc;
 
@@ -17,9 +15,8 @@ use crate::inode::{Guard, Inode, State};
 /// What meta must know of one file's mappings, and what it has been told.
 #[derive(Default)]
 pub(crate) struct Mapper {
-    /// These two hold until the last writable handle is closed.
+    /// Holds until the last writable handle is closed.
     expects_stores: bool,
-    shares_memory: bool,
     registered: Option<MappingReport>,
     /// A registration has been sent, and no withdrawal has been answered since.
     must_withdraw: bool,
@@ -50,7 +47,7 @@ impl Mapper {
     }
 
     pub fn record_last_close(&mut self) {
-        (self.expects_stores, self.shares_memory) = (false, false);
+        self.expects_stores = false;
     }
 }
 
@@ -71,14 +68,10 @@ impl Core {
         Ok(())
     }
 
-    fn due_registration(&self, state: &mut State) -> Option<MappingReport> {
-        if state.mappable_opens == 0 || state.stores.mapper.shares_memory {
-            return None;
-        }
-        state.stores.mapper.shares_memory = state.locks.holds_mark();
-        let Mapper { expects_stores, shares_memory, registered, .. } = state.stores.mapper;
+    fn due_registration(&self, state: &State) -> Option<MappingReport> {
+        let Mapper { expects_stores, registered, .. } = state.stores.mapper;
         let report = if expects_stores { MappingReport::ExpectsStores } else { MappingReport::Writable };
-        (!shares_memory && registered != Some(report) && self.stores_flaws()).then_some(report)
+        (state.mappable_opens > 0 && registered != Some(report) && self.stores_flaws()).then_some(report)
     }
 
     /// Call now and then for each open file. A report can fall due with no page read: at a first write-back, after an expiry, or with
@@ -103,7 +96,7 @@ impl Core {
         });
     }
 
-    fn late_registration(&self, state: &mut State) -> Option<MappingReport> {
+    fn late_registration(&self, state: &State) -> Option<MappingReport> {
         let is_mapped =
             state.stores.is_mapped && (state.pages.are_given() || state.stores.mapper.registered.is_some());
         is_mapped.then(|| self.due_registration(state)).flatten()

@@ -138,12 +138,6 @@ impl HeldLocks {
         self.has_locked_a_part && self.holds_any()
     }
 
-    /// Whether some holder has a lock on only a few bytes, with which the users of shared memory mark their presence.
-    pub fn holds_mark(&self) -> bool {
-        let mut ranges = self.holders.values().flat_map(|holding| holding.handles.values().flatten());
-        ranges.any(|range| range.end() - range.start() < meta::MAX_MARK_BYTES)
-    }
-
     /// Whether the request may drop or weaken a lock that its owner holds.
     pub fn may_give_up(&self, lock: &Lock) -> bool {
         let holding = self.holders.get(&(lock.family, lock.owner));

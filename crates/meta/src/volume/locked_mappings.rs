@@ -13,10 +13,13 @@
 use std::collections::BTreeSet;
 
 use catena_types::{ClientId, InodeId};
-use catena_wire::meta::{Error, LockKind, MAX_MARK_BYTES, MappingReport};
+use catena_wire::meta::{Error, LockKind, MappingReport};
 
 use super::Volume;
 use crate::tree::{Change, HeldLock, MappingState};
+
+/// The longest shared lock with which a program marks its presence.
+const MAX_MARK_BYTES: u64 = 16;
 
 impl HeldLock {
     fn is_mark(&self) -> bool {
@@ -99,6 +102,15 @@ impl Volume {
     pub(super) fn spoil_updates_of(&mut self, client: ClientId) {
         for inode in Vec::from_iter(self.tree.locked_mappings.keys().copied()) {
             self.spoil_if_updating(inode, client);
+        }
+    }
+
+    /// For a client whose session expires or ends. The next user rebuilds these files, so their stores are no loss to a sync or a rename.
+    pub(super) fn forget_mappers_of_shared_memory(&mut self, client: ClientId) {
+        for inode in Vec::from_iter(self.tree.locked_mappings.keys().copied()) {
+            if self.fcntl_locks(inode).any(|held| held.client == client && held.is_mark()) {
+                self.set_mapper(inode, client, None);
+            }
         }
     }
 

@@ -544,6 +544,7 @@ impl Volume {
 
     pub(super) fn end_session(&mut self, client: ClientId) {
         self.forget_expiry(client);
+        self.forget_mappers_of_shared_memory(client);
         self.waiters.rouse(client, |_, _| true);
         self.backlogs.acknowledge_session(client);
         for inode in self.session(client).held.clone() {
@@ -668,6 +669,7 @@ impl Volume {
         let orphans = self.holds_to_store(client, &held);
         self.set_session_state(client, SessionState::Expired { orphans });
         self.record_expiry(client);
+        self.forget_mappers_of_shared_memory(client);
         self.waiters.rouse(client, |_, _| true);
         for inode in held {
             if self.has_range_lease(inode, client) {

@@ -311,10 +311,6 @@ pub struct Listing {
     pub newest_cookie: u64,
 }
 
-/// The users of shared memory mark their presence with a lock on one byte, to which a neighbouring lock may be joined. A longer shared lock
-/// is a reader's, as on an SQLite database that is mapped only to be read.
-pub const MAX_MARK_BYTES: u64 = 16;
-
 /// What a client has seen of a file that programs lock and map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MappingReport {
