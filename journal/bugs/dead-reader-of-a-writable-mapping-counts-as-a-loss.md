@@ -9,7 +9,7 @@ This came with [the fix for a dead host's stores](directory-rename-ignores-losse
 
 **Cause.** A store sends no request, so meta cannot tell a host that only loaded from one that stored.
 
-**Fix.** A host now says whether it expects stores: it has written a page back, or the second half of some page read was all zeros (`client/src/mappers.rs`). The death of any other mapper fails one sync, rename or link.
+**Fix.** A host now says whether it expects stores: it has written a page back, or some page read [looked blank](alternate-rows-passed-for-loads.md) (`client/src/mappers.rs`). The death of any other mapper fails one sync, rename or link.
 It leaves the file readable, and closes and snapshots ignore it.
 
 | Sign of a mapper that stores | Verdict |

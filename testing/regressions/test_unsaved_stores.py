@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 import time
 from pathlib import Path
 
@@ -150,11 +151,15 @@ def test_only_a_lasting_shared_lock_makes_a_mapping_count_as_shared_memory(lab: 
 def test_a_dead_hosts_loads_fail_one_call_and_its_stores_every_call(lab: Lab) -> None:
     lab.up()
     lab.path(0, "tree").mkdir()
-    loaded, stored = ["moved", "synced", "below"], ["blank", "flushed", "slice", "log"]
+    loaded, stored = ["moved", "synced", "below", "padded"], ["blank", "flushed", "slice", "log", "rows"]
     paths = {name: lab.path(1, f"tree/{name}/shard") for name in loaded + stored}
     for name, path in paths.items():
         path.parent.mkdir()
         write_file(path, bytes(PAGE) if name in ("blank", "slice", "log") else b"d" * PAGE)
+    # Only in a file that has changed lately is a row of zeros one that its rank has yet to fill.
+    for name in "rows", "padded":
+        write_file(paths[name], bytes(128).ljust(PAGE, b"d"))
+    os.utime(paths["padded"], (1, 1))
     for name in paths:
         file = os.open(lab.path(0, f"tree/{name}/shard"), os.O_RDWR | os.O_APPEND * (name == "log"))
         if name == "slice":
@@ -182,8 +187,19 @@ def test_a_dead_hosts_loads_fail_one_call_and_its_stores_every_call(lab: Lab) ->
     for name in stored:
         expect(move(paths[name].parent) == [True, True], f"the {name} file is published")
     expect(move(paths["moved"]) == move(paths["below"].parent) == [True, False], "not one rename fails")
+    expect(move(paths["padded"]) == [True, False], "the padding of a finished file is taken for blank rows")
     synced = [is_eio(attempt(os.fsync, opened(paths["synced"]))) for _ in range(2)]
     expect(synced + move(paths["synced"])[:1] == [True, False, False], "not one sync fails")
+
+
+@known_issue("alternate-rows-passed-for-loads")
+def test_a_move_does_not_publish_a_file_without_a_dead_hosts_first_change_in_place(lab: Lab) -> None:
+    lab.up()
+    write_file(draft := lab.path(1, "draft"), b"d" * PAGE)
+    Mapping(opened(lab.path(0, "draft")), PAGE).store(0, b"stored")
+    lab.kill("mount-0")
+    moved = attempt(shutil.move, draft, final := lab.path(1, "final"))
+    expect(is_eio(moved) or read_file(final, 0, 6) == b"stored", "the file is published without the store")
 
 
 @pytest.mark.parametrize("is_written_back", [False, True])

@@ -51,15 +51,22 @@ impl Mapper {
     }
 }
 
-/// The second half counts, because a new array's file may begin with a header.
-fn looks_blank(bytes: &[u8]) -> bool {
-    bytes[bytes.len() / 2..].iter().all(|&byte| byte == 0)
+/// For so long after its last change, a file may be an array that other ranks are still filling.
+const BEING_FILLED_SECONDS: u64 = 3600;
+/// Half of the narrowest row that is sure to be noticed. Shorter runs of zeros are common in any data.
+const BLANK_RUN: [u8; 64] = [0; 64];
+
+/// The second half counts, because a new array's file may begin with a header. In one that is being filled, a single row may be blank.
+fn looks_blank(bytes: &[u8], is_being_filled: bool) -> bool {
+    !bytes.is_empty() && bytes[bytes.len() / 2..].iter().all(|&byte| byte == 0)
+        || is_being_filled && bytes.chunks_exact(BLANK_RUN.len()).any(|run| run == BLANK_RUN)
 }
 
 impl Core {
     /// Call before `bytes` become pages.
     pub fn register_mapper(&self, inode: &Inode, bytes: &[u8]) -> Result<()> {
-        let is_blank = !bytes.is_empty() && looks_blank(bytes);
+        let is_being_filled = inode.state.lock().seconds_since_modified() < BEING_FILLED_SECONDS;
+        let is_blank = looks_blank(bytes, is_being_filled);
         let state = &mut inode.state.lock();
         state.stores.mapper.expects_stores |= is_blank && state.mappable_opens > 0;
         while let Some(report) = self.due_registration(state) {

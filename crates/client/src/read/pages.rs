@@ -295,11 +295,15 @@ impl Drop for PageLease {
 }
 
 impl State {
+    pub fn seconds_since_modified(&self) -> u64 {
+        Timestamp::now().seconds.abs_diff(self.attributes.modified.seconds)
+    }
+
     /// Ownership gives one host at a time the pages, so stores never need a merge. But programs also open files for
     /// writing that they only read, as `numpy.memmap` does, and thousands of hosts must be able to do that at once.
     fn want_for_pages(&self) -> Want {
-        let age = Timestamp::now().seconds.abs_diff(self.attributes.modified.seconds);
-        let expects_stores = age < RECENTLY_MODIFIED_SECONDS || self.locks.has_locked_a_part();
+        let expects_stores =
+            self.seconds_since_modified() < RECENTLY_MODIFIED_SECONDS || self.locks.has_locked_a_part();
         if self.is_immutable {
             Want::Read
         } else if self.may_own_for_pages()
