@@ -37,6 +37,17 @@ def write_sparse_file(lab: Lab, name: str, chunks: int) -> None:
             os.pwrite(file.fileno(), b"x", index * CHUNK)
 
 
+def place_chunks(lab: Lab, name: str, chunks: int, servers: list[str]) -> list[int]:
+    """Writes a sparse file, and returns the offsets of its chunks on those servers."""
+
+    def write_anew() -> list[int]:
+        write_sparse_file(lab, name, chunks)
+        return sorted(index * CHUNK for index, it in servers_by_chunk(lab, name).items() if it == servers)
+
+    # A host places no chunk on a server that has just been slow.
+    return wait_until(write_anew, f"a chunk is on {servers}")
+
+
 def up_with_witnesses(lab: Lab, *options: str, mounts: int = 1) -> None:
     lab.up(*options, mounts=mounts)
     wait_until(lambda: "the witnesses are" in lab.log("meta-0"), "the volume has witnesses")
@@ -63,9 +74,8 @@ def test_a_deleted_files_space_returns_although_other_garbage_is_on_a_chain_that
 @known_issue("writers-of-a-down-chain-block-their-mount")
 def test_writers_of_a_chain_that_is_down_stop_no_write_to_another(lab: Lab) -> None:
     def open_at_a_chunk_on(server: str, name: str) -> tuple[int, int]:
-        write_sparse_file(lab, name, 64)
-        index = min(index for index, it in servers_by_chunk(lab, name).items() if it == [server])
-        return os.open(lab.path(0, name), os.O_WRONLY | os.O_SYNC), index * CHUNK
+        offset = place_chunks(lab, name, 64, [server])[0]
+        return os.open(lab.path(0, name), os.O_WRONLY | os.O_SYNC), offset
 
     up_with_witnesses(lab, ONE_COPY, LITTLE_MEMORY)
     doomed = [open_at_a_chunk_on("storage-0", f"shard-{number}") for number in range(8)]
@@ -82,18 +92,14 @@ def test_writers_of_a_chain_that_is_down_stop_no_write_to_another(lab: Lab) -> N
 # The order in which the chains get their second copies decides how long the write waits.
 @known_issue("chains-with-one-copy-block-their-drive", sometimes=True)
 def test_chains_that_are_left_with_one_copy_stop_no_write_to_their_drives_other_chains(lab: Lab) -> None:
-    def chunks_that_go_on_to(server: str, name: str) -> list[int]:
-        write_sparse_file(lab, name, 200)
-        chunks = servers_by_chunk(lab, name)
-        return [index * CHUNK for index, it in chunks.items() if it == ["storage-0", server]]
-
     def overwrite(length: int) -> None:
         for offset in doomed:
             os.pwrite(state, b"s" * length, offset)
         os.fsync(state)
 
     up_with_witnesses(lab, "--flag=manager=--copies=2", mounts=2)
-    doomed, healthy = chunks_that_go_on_to("storage-1", "state"), chunks_that_go_on_to("storage-2", "other")
+    doomed = place_chunks(lab, "state", 200, ["storage-0", "storage-1"])
+    healthy = place_chunks(lab, "other", 200, ["storage-0", "storage-2"])
     state = os.open(lab.path(0, "state"), os.O_WRONLY)
     other = os.open(lab.path(1, "other"), os.O_WRONLY | os.O_SYNC)
     overwrite(CHUNK)
