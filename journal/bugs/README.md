@@ -67,6 +67,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [A rank that filled alternate rows of an array passed for a reader](alternate-rows-passed-for-loads.md) | lost data |
 | [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
 | [Python: `flush` and `close` succeeded without text that `write` had accepted](flush-succeeded-without-refused-text.md) | lost data |
 | [A full layout dropped writes that had returned](full-layout-dropped-accepted-writes.md) | lost data |
@@ -311,6 +312,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [SIGTERM during a remount loses the stores to mappings](sigterm-during-a-remount-loses-stores.md) | lost data |
 | [An append during a mount's upgrade replaced another host's record](size-raised-after-the-handover.md) | lost data |
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
+| [One lock on a few bytes exempted a mapping from every check](small-lock-hid-a-mapping.md) | lost data |
 | [A snapshot omitted dropped writes without saying so](snapshot-omits-dropped-writes.md) | lost data |
 | [A snapshot took a save that the quota had cut short for complete](snapshot-took-a-refused-save-for-whole.md) | lost data |
 | [On a mount, a snapshot's deletion that has waited through a restore still deletes](snapshots-deletion-is-replayed-after-a-restore.md) | lost data |

@@ -4,7 +4,7 @@
 
 **How it showed.** A file was mapped before `catena upgrade finalise`. Seconds after it, a rename published the file without that host's stores, which were lost when the host died.
 
-**Found by.** CI, in `test_a_mapping_from_before_finalising_is_saved_by_a_rename`. On an idle machine its steps nearly always gave meta's and the host's timers the same phase. Beside busy loops it failed 39 of 60 runs, and with the fix none of 60.
+**Found by.** CI, in `test_a_mapping_from_before_finalising_is_saved_by_a_rename`, and an outside test of mappings under faults. On an idle machine its steps nearly always gave meta's and the host's timers the same phase. Beside busy loops it failed 39 of 60 runs, and with the fix none of 60.
 
 **Cause.** Hosts and meta each ask the manager for the format level every 2 s. A host that heard first sent its [registration](mappings-that-were-not-registered.md). Meta, still at the old level, could not store it, dropped it, and answered that it was done. The host never sent it again.
 
