@@ -8,6 +8,7 @@ import struct
 import time
 from pathlib import Path
 
+import pytest
 from harness import (
     Lab,
     attempt,
@@ -33,6 +34,25 @@ def test_a_listing_goes_on_while_an_unrelated_change_waits_for_the_witnesses(lab
     assert not in_thread(os.mkdir, lab.path(0, "runs/next")).has_ended(2)
     found = attempt(os.listdir, lab.path(1, "corpus"), seconds=15)
     expect(found == ["shard"], f"another host's listing gives {found!r}")
+
+
+@pytest.mark.parametrize(
+    "access",
+    [
+        pytest.param(os.O_RDONLY, id="reader"),
+        pytest.param(os.O_RDWR, id="writer", marks=known_issue("absent-witnesses-block-reads")),
+    ],
+)
+def test_a_mount_that_crashes_without_witnesses_can_list_a_directory(lab: Lab, access: int) -> None:
+    lab.up(mounts=1)
+    file = os.open(lab.path(0, "file"), os.O_CREAT | access)
+    if access == os.O_RDWR:
+        os.write(file, b"data")
+    os.fsync(file)
+    lab.signal(signal.SIGSTOP, *lab.servers())
+    lab.crash("mount-0")
+    found = attempt(os.listdir, lab.path(0), seconds=15)
+    expect(found == ["file"], f"the listing gives {found!r}")
 
 
 def test_other_calls_that_change_nothing_go_on_while_a_change_waits_for_the_witnesses(lab: Lab) -> None:
