@@ -9,7 +9,7 @@ import random
 from dataclasses import dataclass, field
 
 import pytest
-from harness import CHUNK, KIB, attempt, expect, in_thread, read_file, write_file
+from harness import CHUNK, KIB, attempt, expect, in_thread, read_file, summary, write_file
 from test_restores import back_up, restore
 
 CELL, MAX_CELLS, NAMES = 128 * KIB, 72, [f"file-{number}" for number in range(6)]
@@ -161,7 +161,8 @@ class History:
                 may_fail = saved.may_have_lost(index) or index * CELL // CHUNK in saved.changed
                 expect(may_fail, f"cell {index} of {name} is in doubt, although its chunk has not changed")
             else:
-                expect(old is not None and found == fill(old), f"cell {index} of {name} is not the backup's")
+                is_right = old is not None and found == fill(old)
+                expect(is_right, f"cell {index} of {name} gives {summary(found)}, and the backup had {old}")
 
     def check(self, name, saved, is_listed):
         """Returns the file's cells, with `None` for those that are lost."""
