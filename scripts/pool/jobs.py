@@ -1,5 +1,6 @@
 """One command, run to its end on given cores, with its output and its cost."""
 
+import functools
 import os
 import signal
 import subprocess
@@ -9,6 +10,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 TIME_LIMIT_SECONDS = 1800
+# A copy of another lab's mount would keep that alive. None of these options sends it a request.
+DETACH_MOUNTS = "umount --all --lazy --no-canonicalize --internal-only --quiet --types fuse.catena"
 
 
 @dataclass(frozen=True)
@@ -35,9 +38,19 @@ class Result:
     busy_cores: float = 0
 
 
+@functools.cache
+def isolation() -> list[str]:
+    """The start of a command line that gives a job a mount namespace of its own, if this user may have one.
+
+    A mount pauses any process that can see it and is slow to inspect, and so would stop other jobs' servers.
+    """
+    words = ["unshare", "--mount", "sh", "-c", f'{DETACH_MOUNTS}; exec "$@"', "sh"]
+    return words if subprocess.run([*words, "true"], capture_output=True).returncode == 0 else []
+
+
 def run(job: Job, cores: list[int]) -> Result:
     """The job's children, such as a lab's nodes, inherit its cores."""
-    command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *job.command]
+    command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *isolation(), *job.command]
     began, busy_before = time.monotonic(), busy_seconds(cores)
     # Not a pipe, which a lab that outlives its test would hold open.
     with tempfile.TemporaryFile("a+", errors="replace") as log:
