@@ -672,6 +672,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A manager that answered nobody kept its term](stuck-manager-kept-its-term.md) | hang or crash |
 | [A loop of `syncfs` calls kept a page read from ending](syncfs-loop-starved-a-page-read.md) | hang or crash |
 | [Threads that kept syncing a file starved its writer](syncing-threads-starved-a-write.md) | hang or crash |
+| [A pause went on stopping threads after its end, even those of other programs](tracer-outlived-its-pause.md) | hang or crash |
 | [A truncate and a slow page read waited for each other](truncate-waited-for-a-slow-page-read.md) | hang or crash |
 | [Truncated bytes evaded the quota, and could stop a volume's writers for ever](truncated-bytes-evade-the-quota.md) | hang or crash |
 | [On older kernels, unmounting during an outage could hang the supervisor](unmount-in-an-outage-hangs-on-older-kernels.md) | hang or crash |

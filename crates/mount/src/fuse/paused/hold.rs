@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io::{self, PipeReader, PipeWriter};
 use std::os::fd::AsRawFd;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError, channel};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -153,13 +153,19 @@ impl Tracing {
 /// Runs on the tracer's thread.
 fn trace(process: u32, tracing: &Mutex<Tracing>, ended: &Receiver<()>) {
     let (mut tried, mut running) = (HashSet::new(), Vec::<(u32, Instant)>::new());
+    // A busy host can take long over a list of threads, and may give an ended thread's ID to another process meanwhile.
+    let is_wanted = |thread| {
+        ended.try_recv() == Err(TryRecvError::Empty)
+            && status_field(thread, "Tgid:") == Some(process.to_string())
+    };
     loop {
         running.retain(|&(thread, seized_at)| seized_at.elapsed() < MAX_WAIT_FOR_STOP && is_runnable(thread));
         let mut new = threads_of(process);
         new.retain(|&thread| tried.insert(thread));
         let is_complete = running.is_empty() && new.is_empty();
         tracing.lock().is_complete = is_complete;
-        running.extend(new.into_iter().filter(|&it| seize(it, tracing)).map(|it| (it, Instant::now())));
+        new.retain(|&thread| seize(thread, tracing, || is_wanted(thread)));
+        running.extend(new.into_iter().map(|it| (it, Instant::now())));
         if ended.recv_timeout(if is_complete { WATCH_INTERVAL } else { POLL_INTERVAL })
             != Err(RecvTimeoutError::Timeout)
         {
@@ -169,11 +175,14 @@ fn trace(process: u32, tracing: &Mutex<Tracing>, ended: &Receiver<()>) {
 }
 
 /// Returns whether the thread will stop before it next runs its own code.
-fn seize(thread: u32, tracing: &Mutex<Tracing>) -> bool {
+fn seize(thread: u32, tracing: &Mutex<Tracing>, is_wanted: impl Fn() -> bool) -> bool {
     // SAFETY: neither of the two requests touches memory.
     let ask = |request| unsafe { libc::ptrace(request, thread, 0usize, 0usize) } == 0;
     let mut refusals = 0;
     while refusals < MAX_REFUSALS {
+        if !is_wanted() {
+            return false;
+        }
         tracing.lock().seizing = Some((this_thread(), Instant::now()));
         let is_seized = ask(libc::PTRACE_SEIZE);
         tracing.lock().seizing = None;
@@ -211,5 +220,36 @@ impl Resumer {
             }
         }
         Ok(Self { _ends: ends, armed_at: Instant::now() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tracer_whose_hold_has_ended_seizes_no_thread() {
+        let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let (tracing, (hold, ended)) = (Mutex::default(), channel());
+        drop(hold);
+        trace(child.id(), &tracing, &ended);
+        child.kill().unwrap();
+        child.wait().unwrap();
+        let Tracing { seized, has_failed, .. } = tracing.into_inner();
+        assert!(seized.is_empty() && !has_failed);
+    }
+
+    /// No process can trace itself, so an attempt shows as a failure.
+    #[test]
+    fn a_tracer_spares_a_process_that_has_been_given_its_id_for_a_thread() {
+        let (tracing, (hold, ended)) = (&Mutex::<Tracing>::default(), channel());
+        std::thread::scope(|scope| {
+            scope.spawn(move || trace(this_thread(), tracing, &ended));
+            while !tracing.lock().is_complete {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+            drop(hold);
+        });
+        assert!(!tracing.lock().has_failed);
     }
 }
