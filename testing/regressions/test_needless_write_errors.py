@@ -1,9 +1,12 @@
 """A pause or a partition gives no error for a loss that did not happen, has ended or has been reported."""
 
+import fcntl
 import os
 import signal
+from collections.abc import Callable
 from pathlib import Path
 
+import pytest
 from harness import (
     PAGE,
     Lab,
@@ -27,45 +30,83 @@ from test_inflated_size import INFLATED_SIZE
 APPENDING = os.O_WRONLY | os.O_CREAT | os.O_APPEND
 
 
-@known_issue("pause-fails-a-log-that-lost-nothing")
-def test_a_synced_log_goes_on_after_its_host_has_paused(lab: Lab) -> None:
+def pause_during(lab: Lab, use: Callable[..., object], *arguments: object) -> None:
+    """Returns once the first host's write lease has been taken for `use`, and the host runs again."""
+    lab.do("pause", "mount-0")
+    in_thread(use, *arguments).result()
+    lab.do("resume", "mount-0")
+
+
+@pytest.mark.parametrize("flags", [APPENDING, os.O_WRONLY | os.O_CREAT], ids=["appending", "plain"])
+def test_a_synced_log_goes_on_after_its_host_has_paused(lab: Lab, flags: int) -> None:
+    lab.up()
+    here, there = lab.paths("log")
+    fcntl.flock(lock := os.open(lab.path(0, "lock"), os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+    os.write(log := os.open(here, flags), b"first\n")
+    os.fsync(log)
+    pause_during(lab, lambda: [read_file(path) for path in (there, lab.path(1, "lock"))])
+    outcomes = [attempt(os.write, log, b"next\n"), attempt(os.fsync, log)]
+    outcomes += [attempt(os.close, log), attempt(os.close, lock)]
+    expect(outcomes == [5, None, None, None], f"a write, a sync and the closes give {outcomes}")
+    expect((found := read_file(there)) == b"first\nnext\n", f"the log has {found!r}")
+
+
+def test_a_synced_log_goes_on_after_another_host_has_appended_during_a_pause(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("log")
     os.write(log := os.open(here, APPENDING), b"first\n")
     os.fsync(log)
-    lab.do("pause", "mount-0")
-    assert in_thread(read_file, there).result() == b"first\n"
-    lab.do("resume", "mount-0")
-    outcomes = [attempt(os.write, log, b"next\n"), attempt(os.fsync, log), attempt(os.close, log)]
-    expect(outcomes == [5, None, None], f"an append, a sync and the close give {outcomes}")
+    pause_during(lab, lambda: os.write(os.open(there, APPENDING), b"other\n"))
+    outcomes = [attempt(os.write, log, b"next\n"), attempt(os.close, log)]
+    expect(outcomes == [5, None], f"an append and the close give {outcomes}")
+    expect((found := read_file(there)) == b"first\nother\nnext\n", f"the log has {found!r}")
 
 
-@known_issue("log-fails-for-good-after-a-pause")
-def test_a_suspended_job_can_append_through_the_package_again(lab: Lab) -> None:
+@pytest.mark.parametrize("way", ["truncated", "overwritten"])
+def test_a_paused_writer_does_not_go_on_in_the_file_that_another_has_rewritten(lab: Lab, way: str) -> None:
+    def rewrite() -> None:
+        with open(there, "wb" if way == "truncated" else "r+b") as file:
+            file.write(b"new")
+
+    lab.up()
+    here, there = lab.paths("checkpoint")
+    os.write(file := os.open(here, APPENDING if way == "truncated" else os.O_WRONLY | os.O_CREAT), b"old")
+    os.fsync(file)
+    pause_during(lab, rewrite)
+    outcome, found = attempt(os.write, file, b"late"), read_file(there)
+    expect(
+        isinstance(outcome, OSError) and found == b"new", f"the write gives {outcome!r}, leaving {found!r}"
+    )
+
+
+@pytest.mark.parametrize("kind", ["synced", "unsynced"])
+def test_a_suspended_job_can_append_through_the_package_again(lab: Lab, kind: str) -> None:
     program = """if True:
-        import catena, os, signal
+        import catena, os, signal, sys
         log = catena.Client(read_proxy=False).open("/log", "ab")
         log.append(b"first\\n")
-        log.fsync()
+        if sys.argv[1] == "synced":
+            log.fsync()
         os.kill(os.getpid(), signal.SIGSTOP)
-        for _ in range(5):
+        for call in [lambda: log.append(b"next\\n")] * 3 + [log.close]:
             try:
-                log.append(b"next\\n")
-                print("appended")
+                call()
+                print("done")
             except OSError:
                 print("refused")
     """
     lab.up(mounts=1)
-    job = lab.spawn_python(program)
+    job = lab.spawn_python(program, kind)
     wait_until(lambda: is_stopped(job.pid), "the job is suspended")
-    in_thread(lab.path(0, "log").stat).result()
+    is_kept = in_thread(lab.path(0, "log").stat).result().st_size > 0
+    assert is_kept or kind == "unsynced"
     job.kill(signal.SIGCONT)
-    outcomes = job.result().stdout.split()
-    assert len(outcomes) == 5, job.output()
-    expect(outcomes[-1] == "appended", f"the appends are {outcomes}")
+    outcomes, found = job.result().stdout.split(), read_file(lab.path(0, "log"))
+    wanted = ["done"] * 4 if is_kept else ["refused", "done", "done", "refused"]
+    expect(outcomes == wanted, f"three appends and the close are {outcomes}")
+    expect(found == b"first\nnext\n" * is_kept + b"next\n" * 2, f"the log has {found!r}")
 
 
-@known_issue("append-fails-again-after-the-report")
 def test_the_append_after_one_that_waited_and_reported_a_lost_lease_succeeds(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("log")

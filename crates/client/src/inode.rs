@@ -139,6 +139,8 @@ pub(crate) struct State {
     pub committing_epoch: Option<Epoch>,
     /// The epoch of the last ownership that ended. A late grant of that epoch is ignored.
     pub ended_epoch: Epoch,
+    /// The epoch of the last write lease that meta has taken without giving its descriptors [a reason to fail](crate::lapses).
+    pub resumable_epoch: Option<Epoch>,
     /// A thread is giving up the lease mode. No other thread may start to use the mode, or to give it up.
     pub is_giving_up_mode: bool,
     /// Until then the mode is not given up under a read in progress, because one of them has had to start again.
@@ -196,6 +198,8 @@ pub(crate) struct SharedUse {
     /// In this epoch meta has granted a reservation, and so knows that this client may write in place. Without that, it would
     /// fence only the file's end if this host were lost.
     pub reserved_in: Option<Epoch>,
+    /// The shared writers that are waiting for a reservation, and so have no bytes on their way.
+    pub reserving_writers: u32,
     /// A write failed, and may still land.
     pub in_doubt: bool,
     /// Present from the first range lease on.
@@ -254,6 +258,7 @@ impl State {
             owner: None,
             committing_epoch: None,
             ended_epoch: Epoch(0),
+            resumable_epoch: None,
             is_giving_up_mode: false,
             readers_awaited_until: Moment::ZERO,
             late_grants: LateGrants::default(),

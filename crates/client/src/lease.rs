@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_os::clock;
+use catena_os::collections::HashMap;
 use catena_types::{FormatLevel, Moment};
 use catena_wire::meta::{
-    self, AfterCommit, Claim, InodeInfo, LeaseMode, Notice, Operation, PendingAppend, Recall, Release, Reply,
-    Unsynced, VolumeId, Want,
+    self, AfterCommit, Claim, InodeInfo, Lapse, LeaseMode, Notice, Operation, PendingAppend, Recall, Release,
+    Reply, Unsynced, VolumeId, Want,
 };
 
 use crate::client::Core;
@@ -293,11 +294,13 @@ impl Core {
     }
 
     /// Drops every lease on the inode, because meta has revoked them. `with_locks` says that the locks are lost too.
-    fn revoke_leases(&self, inode: &Inode, with_locks: bool) {
+    /// `lapse` is meta's account of a write lease that it has taken.
+    fn revoke_leases(&self, inode: &Inode, with_locks: bool, lapse: Option<Lapse>) {
         let mut state = inode.state.lock();
-        let has_only_read =
-            state.write_backs.is_empty() && state.owner.as_ref().is_some_and(|owner| owner.has_only_read());
-        if (state.mode.epoch().is_some() && !has_only_read) || (with_locks && state.locks.holds_any()) {
+        let has_lost_lock = with_locks && state.locks.holds_any();
+        let epoch = state.committing_epoch.or(state.mode.epoch());
+        state.resumable_epoch = epoch.filter(|_| !has_lost_lock && state.may_resume_after(lapse));
+        if has_lost_lock || state.mode.epoch().is_some() && state.is_failed_by_lapse() {
             tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
             state.errors.lose();
         }
@@ -306,6 +309,8 @@ impl Core {
         }
         if state.mode.epoch().is_some() {
             state.overtake_stores();
+        }
+        if state.mode.epoch().is_some() && lapse.is_none() {
             // If it was only a lock that was lost, meta still counts us as a writer.
             let (session, release) = (inode.session.clone(), state.abandoning_release(inode.id));
             self.recalls.run(move || session.release(&[release]));
@@ -380,8 +385,9 @@ impl LeaseHolder for Core {
         for inode in joined.overtaken.iter().filter_map(|&id| self.inodes.get(id)) {
             inode.state.lock().overtake_stores();
         }
+        let lapses = HashMap::<_, _>::from_iter(joined.lapses.iter().map(|&lapse| (lapse.inode, lapse)));
         for inode in joined.lost.iter().filter_map(|&id| self.inodes.get(id)) {
-            self.revoke_leases(&inode, joined.unlocked.contains(&inode.id));
+            self.revoke_leases(&inode, joined.unlocked.contains(&inode.id), lapses.get(&inode.id).copied());
         }
         Ok((joined, sent))
     }
@@ -447,7 +453,7 @@ impl LeaseHolder for Core {
 
     fn end_session(&self, volume: VolumeId) {
         for inode in self.inodes.of(volume) {
-            self.revoke_leases(&inode, true);
+            self.revoke_leases(&inode, true, None);
             let mut state = inode.state.lock();
             state.overtake_stores();
             if !std::mem::take(&mut state.pending_appends).is_empty() {

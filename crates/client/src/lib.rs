@@ -18,7 +18,7 @@
 //!
 //! - `session` keeps a session with each volume's meta leader, and `chunk_io` reads and writes chunks.
 //! - `inode` is one file's cached state, `inode_cache` the table of inodes, and `handle` the table of open files.
-//! - `lease` gets leases and gives them back. `data_cache` caches file data under those leases.
+//! - `lease` gets leases and gives them back, and `lapses` judges the loss of one. `data_cache` caches file data under those leases.
 //! - `names`, `attributes`, `file`, `execution`, `locks`, `read` and `write` implement the calls of [`Client`].
 //! - `recovery` keeps what a restarted process needs to go on, and `handover` prepares for a planned restart.
 //! - `client` assembles the parts, `maintenance` runs the background tasks, and `proxy` shares one client among a
@@ -40,6 +40,7 @@ mod handover;
 mod inode;
 mod inode_cache;
 mod interrupt;
+mod lapses;
 mod late_grants;
 mod lease;
 mod locks;

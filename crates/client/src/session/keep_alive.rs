@@ -201,7 +201,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         mut claims: &[Claim],
         mut appends: &[PendingAppend],
     ) -> Result<meta::Joined, meta::Error> {
-        let (mut lost, mut unlocked, mut overtaken) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut lost, mut unlocked, mut overtaken, mut lapses) = (vec![], vec![], vec![], vec![]);
         loop {
             let (claim_page, append_page);
             (claim_page, claims) = claims.split_at(claims.len().min(meta::MAX_PAGE_ITEMS));
@@ -222,8 +222,9 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             lost.extend(joined.lost);
             unlocked.extend(joined.unlocked);
             overtaken.extend(joined.overtaken);
+            lapses.extend(joined.lapses);
             if last {
-                return Ok(meta::Joined { lost, unlocked, overtaken, ..joined });
+                return Ok(meta::Joined { lost, unlocked, overtaken, lapses, ..joined });
             }
         }
     }

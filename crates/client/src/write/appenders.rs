@@ -35,6 +35,10 @@ impl Appenders {
         self.handles > 0
     }
 
+    pub fn count(&self) -> u32 {
+        self.handles
+    }
+
     pub fn is_claimed(&self) -> bool {
         matches!(self.at_meta, AtMeta::Perhaps | AtMeta::Yes)
     }

@@ -206,7 +206,8 @@ impl Client {
     pub fn append(&self, handle: Handle, bytes: &[u8]) -> Result<u64> {
         self.change(
             handle,
-            || false,
+            // A synchronous write vouches for the earlier ones.
+            || self.is_buffered(handle),
             |file| match bytes.len() {
                 0 => Ok(self.core.status(&file.inode)?.size),
                 1..=MAX_STEP_BYTES => self.core.write_copy(file, Position::End, bytes),
@@ -247,6 +248,11 @@ impl Client {
             // These refuse a write before it begins, so the handle stays usable.
             if !error.is_errno(Errno::AGAIN) && !error.is_errno(Errno::MSGSIZE) {
                 file.record_write_error(error);
+            }
+            // The write may have been waiting when the loss was found.
+            let state = file.inode.state.lock();
+            if state.errors.latest().is_some_and(|latest| latest.errno() == error.errno()) {
+                file.record_report(&state);
             }
         })?;
         file.forget_refusal();
@@ -347,7 +353,10 @@ impl Core {
             file.inode.become_writer(state)?;
         }
         let resumes_a_log = file.check_writes(state).is_err()
-            && matches!(position, Position::FromKernel(it) if Guard::unlocked(state, it.write_kind) == WriteKind::Append);
+            && match position {
+                Position::FromKernel(it) => Guard::unlocked(state, it.write_kind) == WriteKind::Append,
+                _ => position.offset().is_none(),
+            };
         let progress = Progress::default();
         let mut write = Write {
             file,

@@ -314,7 +314,8 @@ impl Core {
             commit.owes_stores = !keeps_pages && state.may_have_stores();
             // If meta unbinds chunks, our layout is out of date. The cached lease then only keeps other writers out.
             let (then, keeps_layout) = (commit.after, commit.emptied.is_empty());
-            state.committing_epoch = Some(commit.epoch);
+            let epoch = commit.epoch;
+            state.committing_epoch = Some(epoch);
             let layout = if keeps_pages { state.leave_mode() } else { state.end_mode() };
             let lease_generation = state.lease_generation;
             match send_commit(inode, state, commit) {
@@ -328,6 +329,10 @@ impl Core {
                 }
                 Ok(()) => {}
                 Err(_) if then == AfterCommit::Abandon => {}
+                Err(error)
+                    if error.is(meta::Error::Revoked)
+                        && !has_writes_at_risk
+                        && state.resumable_epoch == Some(epoch) => {}
                 Err(error) => {
                     if has_writes_at_risk {
                         record_dropped_writes(inode, state, error);

@@ -240,12 +240,14 @@ fn reserve(
     }
     let floor = inode.session.floor();
     let operation = Operation::Reserve { inode: inode.id, epoch, bytes: range.clone() };
-    let Reply::Reserved(reserved) = Guard::unlocked(state, || inode.session.call(operation))? else {
-        return Err(Error::unexpected_reply());
-    };
+    state.shared.reserving_writers += 1;
+    let answer = Guard::unlocked(state, || inode.session.call(operation));
     if state.mode != LeaseMode::SharedWrite(epoch) {
-        return Err(meta::Error::Revoked.into());
+        // The next attempt finds the error, if the loss of the lease has left one.
+        return answer.and(Err(meta::Error::Recalled.into()));
     }
+    state.shared.reserving_writers = state.shared.reserving_writers.saturating_sub(1);
+    let Reply::Reserved(reserved) = answer? else { return Err(Error::unexpected_reply()) };
     // The session may have expired again since meta answered.
     state.shared.must_reserve &= floor != inode.session.floor();
     state.shared.reserved_in = Some(epoch);

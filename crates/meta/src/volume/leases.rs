@@ -185,6 +185,7 @@ impl Volume {
 
     pub(super) fn take_mode(&mut self, inode: InodeId, client: ClientId, abandoned: bool) {
         self.remove_writer(inode, client, abandoned);
+        self.record_lapse(inode, client);
         self.edit_hold(inode, client, Hold::end_mode);
     }
 
@@ -199,6 +200,7 @@ impl Volume {
         assert!(!self.tree.writers.contains(&(inode, client)), "{client} still writes inode {inode}");
         self.edit_hold(inode, client, |hold| *hold = Hold::default());
         self.leases.remove(inode, client);
+        self.lapses.record_hold_ended(inode, client);
         self.drop_from_followers(inode, client);
         self.drop_from_execution(inode, client);
         self.session(client).held.remove(&inode);

@@ -21,7 +21,7 @@
 //! | Subject | Modules | State |
 //! |---|---|---|
 //! | The life of a call | `calls`, `waiters`, `queues`, `journal` | `Waiters`, `Journal` |
-//! | Clients | `sessions`, `forfeits`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions`, `Forfeits` |
+//! | Clients | `sessions`, `forfeits`, `lapses`, `takeovers`, `silent_hosts`, `capacity`, `access` | `Sessions`, `Forfeits` |
 //! | Leases | `grants`, `leases`, `holders`, `contention`, `followers`, `follower_set` | `Leases`, `Contention`, `Followers` |
 //! | Mapped and executed files | `stores`, `executions` | `Execution` |
 //! | Names and attributes | `namespace`, `attributes`, `listings`, `searches` | the tree, `Listings`, `Searches` |
@@ -52,6 +52,7 @@ mod holders;
 mod inspections;
 mod jobs;
 mod journal;
+mod lapses;
 mod leases;
 mod listings;
 mod lock_turns;
@@ -234,6 +235,7 @@ pub struct Volume {
 
     sessions: Sessions,
     forfeits: forfeits::Forfeits,
+    lapses: lapses::Lapses,
     waiters: Waiters,
     leases: Leases,
     contention: Contention,
@@ -298,6 +300,7 @@ impl Volume {
             serial: term << TERM_SHIFT,
             sessions: Sessions::new(now.moment),
             forfeits: Default::default(),
+            lapses: Default::default(),
             waiters: Waiters::default(),
             leases: Leases::default(),
             contention: Contention::default(),

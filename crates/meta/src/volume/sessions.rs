@@ -347,6 +347,7 @@ impl Volume {
             .filter(|claim| was_never_granted(claim) || !self.is_claim_valid(client, claim))
             .map(|claim| claim.inode)
             .collect();
+        let lapses = claims.iter().filter_map(|claim| self.lapse_of(client, claim)).collect();
         let locked = claims.iter().filter(|claim| claim.locked).map(|claim| claim.inode);
         let unlocked = locked.filter(|&inode| !self.tree.has_locks(inode, client)).collect();
         let mut overtaken = Vec::from_iter(claims.iter().filter(|it| it.may_have_stores).map(|it| it.inode));
@@ -374,6 +375,7 @@ impl Volume {
             overtaken,
             may_have_lost_files: self.may_have_lost_files(),
             follows_expiry: self.session(client).follows_expiry,
+            lapses,
         })
     }
 

@@ -377,6 +377,9 @@ impl Volume {
             self.forget_lost_mappers(inode);
         }
         self.forget_refused_writes(inode, size..u64::MAX);
+        if size < old_size || size == 0 {
+            self.lapses.record_cut(inode);
+        }
         self.cut_followed_sizes(inode, size);
         self.truncate_gaps(inode, size);
         self.inspect_missing_chunks(inode);

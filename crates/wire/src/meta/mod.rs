@@ -306,6 +306,19 @@ pub struct Joined {
     /// The sessions that this one took over had all expired, so names that they had leased may have changed unknown to them.
     #[serde(default)]
     pub follows_expiry: bool,
+    /// The files in `lost` that nobody has truncated since their write leases were taken. Descriptors that had no write at
+    /// risk may be able to go on. Since protocol version 12.
+    #[serde(default)]
+    pub lapses: Vec<Lapse>,
+}
+
+/// What has happened to a file since its write lease was taken from an expired session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lapse {
+    /// The file concerned.
+    pub inode: InodeId,
+    /// Another client has written the file, or may be writing it.
+    pub is_written: bool,
 }
 
 /// Renews the session, and waits for notices.

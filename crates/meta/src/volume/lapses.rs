@@ -1,0 +1,59 @@
+//! Tells a returning session what has become of the files whose write leases were taken from it.
+//!
+//! Even a `stat` takes an expired session's write lease. If the client had nothing unsynced, its descriptors need fail only
+//! where they could destroy what another client has written since.
+//!
+//! None of this is stored. A later leader says nothing about such a file, which the client takes for rewritten.
+
+use std::collections::BTreeMap;
+
+use catena_types::{ClientId, Epoch, InodeId};
+use catena_wire::meta::{Claim, Lapse, Timestamp};
+
+use super::Volume;
+use crate::tree::{FIRST_CLIENT, LAST_CLIENT};
+
+/// The write leases that were taken from expired sessions. An entry ends with its hold, or when the file is cut.
+#[derive(Debug, Default)]
+pub struct Lapses(BTreeMap<(InodeId, ClientId), TakenLease>);
+
+#[derive(Debug)]
+struct TakenLease {
+    epoch: Epoch,
+    size_and_time: (u64, Timestamp),
+}
+
+impl Lapses {
+    pub fn record_hold_ended(&mut self, inode: InodeId, client: ClientId) {
+        self.0.remove(&(inode, client));
+    }
+
+    pub fn record_cut(&mut self, inode: InodeId) {
+        self.0.extract_if((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT), |_, _| true).for_each(drop);
+    }
+}
+
+impl Volume {
+    /// For a client that has just been removed as a writer, and whose hold still shows its mode.
+    pub(super) fn record_lapse(&mut self, inode: InodeId, client: ClientId) {
+        if self.tree.is_expired(client)
+            && let Some(epoch) = self.hold_or_default(inode, client).mode.epoch()
+            && let Some(size_and_time) = self.size_and_time(inode)
+        {
+            self.lapses.0.insert((inode, client), TakenLease { epoch, size_and_time });
+        }
+    }
+
+    pub(super) fn lapse_of(&self, client: ClientId, claim: &Claim) -> Option<Lapse> {
+        let inode = claim.inode;
+        let taken = self.lapses.0.get(&(inode, client)).filter(|it| claim.mode.epoch() == Some(it.epoch))?;
+        // A present writer's changes may not have reached this leader yet.
+        let has_writer = self.tree.writers_of(inode).next().is_some();
+        let is_written = has_writer || self.size_and_time(inode) != Some(taken.size_and_time);
+        Some(Lapse { inode, is_written })
+    }
+
+    fn size_and_time(&self, inode: InodeId) -> Option<(u64, Timestamp)> {
+        self.tree.file(inode).ok().map(|file| (file.record.size, file.record.modified))
+    }
+}
