@@ -54,6 +54,7 @@ impl Settings {
         };
         let mut config =
             Config::new(self.credentials, self.managers.iter().map(parse).collect::<PyResult<_>>()?);
+        config.ends_with_process = true;
         config.encrypt_bulk = self.encrypt_bulk;
         config.write_behind_mib = self.write_behind_mib.unwrap_or(config.write_behind_mib);
         config.read_ahead_mib = self.read_ahead_mib.unwrap_or(config.read_ahead_mib);

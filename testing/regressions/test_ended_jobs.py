@@ -51,7 +51,6 @@ def start(lab: Lab, program: str, *arguments: object) -> Command:
     return job
 
 
-@known_issue("killed-job-keeps-deleted-files")
 def test_a_killed_job_keeps_no_space_of_a_file_that_it_had_closed(lab: Lab) -> None:
     up_with_room_for_one_checkpoint(lab)
     job = lab.spawn_python(LOAD + "import signal; signal.raise_signal(signal.SIGKILL)", "own")
@@ -59,7 +58,37 @@ def test_a_killed_job_keeps_no_space_of_a_file_that_it_had_closed(lab: Lab) -> N
     expect_room_for_the_next(lab)
 
 
-@known_issue("finished-container-keeps-deleted-files")
+def test_a_job_that_is_killed_while_suspended_keeps_no_space_of_a_file_that_it_had_open(lab: Lab) -> None:
+    program = """
+        import catena, signal
+        file = catena.Client(read_proxy=False).open("/old")
+        file.read(1)
+        signal.raise_signal(signal.SIGSTOP)
+    """
+    up_with_room_for_one_checkpoint(lab)
+    job = lab.spawn_python(dedent(program))
+    wait_until(lambda: is_stopped(job.pid), "the job is suspended")
+    in_thread(os.chmod, lab.path(0, "old"), 0o600).result()  # This waits until the job's lease has ended.
+    job.kill(signal.SIGKILL)
+    expect_room_for_the_next(lab)
+
+
+def test_a_job_that_is_only_suspended_keeps_a_deleted_file_that_it_has_open(lab: Lab) -> None:
+    program = """
+        import catena, signal
+        file = catena.Client(read_proxy=False).open("/old")
+        signal.raise_signal(signal.SIGSTOP)
+        print(len(file.read()))
+    """
+    up_with_room_for_one_checkpoint(lab)
+    job = lab.spawn_python(dedent(program))
+    wait_until(lambda: is_stopped(job.pid), "the job is suspended")
+    in_thread(lab.path(0, "old").unlink).result()
+    is_freed = eventually(lambda: attempt(write_file, lab.path(0, "new"), CHECKPOINT) is None, 5)
+    job.kill(signal.SIGCONT)
+    expect(job.result().stdout.split() == [str(len(CHECKPOINT))] and not is_freed, job.output())
+
+
 def test_a_container_that_has_ended_keeps_no_space_of_a_file_that_its_proxy_had_read(lab: Lab) -> None:
     up_with_room_for_one_checkpoint(lab)
     lab.run("unshare", "--pid", "--fork", "--mount-proc", sys.executable, "-c", LOAD, "proxy")

@@ -76,6 +76,9 @@ pub struct Config {
     /// Use one of the sessions that meta reserves for mounts.
     #[arg(skip)]
     pub is_mount: bool,
+    /// The client is part of a program that may be killed, and gets no successor. Meta is told when the process ends.
+    #[arg(skip)]
+    pub ends_with_process: bool,
     /// Where the client keeps what a successor needs after a restart, and finds what a predecessor left.
     #[arg(skip)]
     pub recovery: RecoveryTable,
@@ -95,6 +98,7 @@ impl Config {
             cache_mib: Some(0),
             wait_seconds: WAIT_SECONDS,
             is_mount: false,
+            ends_with_process: false,
             recovery: RecoveryTable::default(),
         }
     }
@@ -152,6 +156,7 @@ impl Drop for StopOnDrop {
 pub(crate) struct Core {
     pub endpoint: Endpoint,
     pub is_mount: bool,
+    ends_with_process: bool,
     pub recovery: RecoveryTable,
     pub sessions: Arc<SessionTable>,
     pub inodes: InodeCache,
@@ -313,6 +318,7 @@ impl Core {
         Self {
             endpoint,
             is_mount: config.is_mount,
+            ends_with_process: config.ends_with_process,
             sessions,
             inodes: InodeCache::new(recovery.clone()),
             handles: HandleTable::new(recovery.clone()),
@@ -425,7 +431,8 @@ impl Core {
     /// Starts the thread that joins the volume's leader and renews the session.
     pub fn keep_alive(self: &Arc<Self>, session: &Arc<Session>) -> Result<()> {
         let managers = self.io.chunks.manager().clone();
-        let keep_alive = KeepAlive::new(self.clone(), session.clone(), &self.endpoint, managers);
+        let keep_alive =
+            KeepAlive::new(self.clone(), session.clone(), &self.endpoint, managers, self.ends_with_process);
         if self.has_table() {
             session.record_table();
         } else {

@@ -52,8 +52,8 @@ pub use backoff::Backoff;
 pub use congestion_control::CongestionControl;
 pub use control::{
     CHECK_IN_TIMEOUT, Caller, CandidateId, CheckIn, CheckInAck, Contacts, Elected, Handler, HedgedCaller,
-    LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES, LeaderClient, LinkQuality, MAX_CALLS, REPORT_INTERVAL,
-    Service, SimulatedNetwork, check_in_with_metas, control_bytes_sent,
+    LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES, LeaderClient, Lifeline, LinkQuality, MAX_CALLS,
+    REPORT_INTERVAL, Service, SimulatedNetwork, check_in_with_metas, control_bytes_sent,
 };
 pub use credentials::{
     Authority, Claims, Credentials, CredentialsError, CredentialsId, DAY, EtcdAuthority, Expiry,

@@ -14,6 +14,7 @@ use catena_wire::meta::{
 use catena_wire::{Endpoint, LeaderClient, task};
 
 use super::discovery::Discovery;
+use super::lifeline::SessionLifeline;
 use super::{Joined, Link, Session};
 
 /// Allows for a clock that runs slower than the leader's.
@@ -71,6 +72,7 @@ pub(crate) struct KeepAlive<Holder> {
     /// For the next poll. A recall from thousands of hosts then costs the leader no call of each.
     releases: Vec<Release>,
     joined_at: Moment,
+    lifeline: Option<SessionLifeline>,
 }
 
 #[derive(Clone, Copy)]
@@ -85,6 +87,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
         session: Arc<Session>,
         endpoint: &Endpoint,
         managers: LeaderClient<Manager>,
+        ends_with_process: bool,
     ) -> Self {
         let known = session.identity.lock().metas.as_ref().map_or(Vec::new(), |it| it.addresses.clone());
         let [servers, callers] = [(); 2].map(|()| LeaderClient::new(endpoint, &known));
@@ -102,6 +105,7 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
             received: Serial(0),
             releases: Vec::new(),
             joined_at: Moment::ZERO,
+            lifeline: ends_with_process.then(|| SessionLifeline::new(endpoint)),
         }
     }
 
@@ -279,8 +283,9 @@ impl<Holder: LeaseHolder> KeepAlive<Holder> {
 
     /// Extends the lease from the moment at which the request was `sent`, and directs calls to the server that answered
     /// it.
-    fn renew(&self, serial: Serial, sent: Moment) {
+    fn renew(&mut self, serial: Serial, sent: Moment) {
         let Some(&address) = self.servers.addresses().first() else { return };
+        self.lifeline.iter_mut().for_each(|lifeline| lifeline.follow(address, self.client));
         let caller = self.callers.caller(address);
         self.publish(Link::Joined(Joined { caller, client: self.client, serial }), Some(sent + LEASE));
     }

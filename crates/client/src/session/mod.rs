@@ -10,6 +10,7 @@ mod discovery;
 mod first_notices;
 mod identity;
 mod keep_alive;
+mod lifeline;
 mod operations;
 mod table;
 

@@ -55,6 +55,7 @@ impl Volume {
             Request::Join(join) => join.predecessors.iter_mut().chain([&mut join.client]).for_each(classify),
             Request::Poll(poll) => classify(&mut poll.client),
             Request::Call(call) => classify(&mut call.client),
+            Request::ProcessEnded(client) => classify(client),
             _ => {}
         }
         if may_write {
@@ -105,6 +106,7 @@ impl Volume {
             }
             Request::Join(join) if join.appends.is_empty() => self.check_not_overdue(join.client),
             Request::Poll(poll) => self.check_not_overdue(poll.client),
+            Request::ProcessEnded(_) => Ok(()),
             Request::Usage | Request::FilesOnChains { .. } | Request::Judge(_) if may_read => Ok(()),
             Request::Call(call) if matches!(call.operation, Operation::Release | Operation::Leave) => Ok(()),
             Request::Call(call) if may_read => check_only_reads(&call.operation),

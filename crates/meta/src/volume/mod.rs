@@ -404,6 +404,10 @@ impl Volume {
                 let response = self.end_silent_session(client);
                 self.reply_when_durable(ticket, response);
             }
+            Request::ProcessEnded(client) => {
+                self.record_process_ended(client);
+                self.reply(ticket, Ok(Reply::Done));
+            }
             // `Leadership` answers these before they reach the volume.
             Request::Backup { .. }
             | Request::CheckIn(_)

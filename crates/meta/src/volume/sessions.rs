@@ -32,6 +32,7 @@ use super::capacity::SessionCounts;
 use super::followers::SizeNotice;
 use super::journal::Gate;
 use super::leases::Hold;
+use super::silent_hosts::MAX_POSTHUMOUS_DELAY;
 use super::takeovers::ReplacedClients;
 use super::{Output, Ticket, Volume};
 use crate::tree::{Change, SessionState, Taint};
@@ -95,6 +96,8 @@ pub struct Session {
     pub(super) notices: VecDeque<(Gate, Notice)>,
     /// Where the client last joined from.
     pub(super) address: Option<IpAddr>,
+    /// When the client's host said that [its process had ended](super::silent_hosts).
+    pub(super) process_ended_at: Option<Moment>,
     pub held: BTreeSet<InodeId>,
     /// The calls in progress, by sequence number.
     pub tickets: BTreeMap<u64, Ticket>,
@@ -422,6 +425,7 @@ impl Volume {
         if was_silent {
             session.awaits_others_until = now + RECONNECTION_TIME;
         }
+        session.process_ended_at.take_if(|ended_at| now - *ended_at > MAX_POSTHUMOUS_DELAY);
         (session.last_heard, session.inherited_silence) = (now, Duration::ZERO);
     }
 
@@ -517,7 +521,9 @@ impl Volume {
         for (client, silence) in silent {
             if silence >= SESSION_ENDS_AFTER && !is_anyone_awaited {
                 self.end_session(client);
-            } else if self.tree.is_expired(client) || is_isolated {
+            } else if self.tree.is_expired(client) {
+                self.end_session_of_ended_process(client);
+            } else if is_isolated {
                 continue;
             } else if silence >= LEASE_EXPIRES_AFTER && heard_until >= self.sessions.no_expiry_before {
                 self.expire(client);

@@ -2,9 +2,13 @@
 //!
 //! Meta cannot tell a dead host from one that is cut off. So an expired session keeps the deleted files that it may have
 //! open, even if their room is needed, until it returns or ends. A client whose session has ended fails all its descriptors.
+//!
+//! A living host does tell meta when a program that was its own client has ended, through a [`catena_wire::Lifeline`]. That
+//! session ends as soon as it has expired. No lease ends early, so a mistaken report cannot cause a stale read.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use catena_types::{ClientId, Feature, InodeId};
 use catena_wire::Scope;
@@ -15,6 +19,8 @@ use crate::tree::Change;
 
 /// More than a cluster has hosts, and few enough for one message.
 const MAX_LISTED: usize = 65_536;
+/// A process's last renewal can be read after the report of its end. One that comes later than this refutes the report.
+pub const MAX_POSTHUMOUS_DELAY: Duration = Duration::from_secs(2);
 
 impl Volume {
     /// Call after each join, with the ID that the client has sent.
@@ -81,9 +87,30 @@ impl Volume {
             return Err(Error::Busy);
         }
         tracing::warn!(%client, "ending a silent client's session, because an operator has declared its host dead");
+        self.end_dead_session(client);
+        Ok(Reply::Done)
+    }
+
+    /// Answers [`Request::ProcessEnded`](catena_wire::meta::Request::ProcessEnded).
+    pub(super) fn record_process_ended(&mut self, client: ClientId) {
+        if let Some(session) = self.sessions.get_mut(&client) {
+            session.process_ended_at = Some(self.now.moment);
+        }
+    }
+
+    /// Call at each tick, for each expired session.
+    pub(super) fn end_session_of_ended_process(&mut self, client: ClientId) {
+        let ended_at = self.session(client).process_ended_at;
+        let is_unrefuted = ended_at.is_some_and(|at| self.heard_until() - at > MAX_POSTHUMOUS_DELAY);
+        if is_unrefuted && !self.keeps_locks(client, InodeId(0)) {
+            tracing::info!(%client, "ending a silent client's session, because its process has ended");
+            self.end_dead_session(client);
+        }
+    }
+
+    fn end_dead_session(&mut self, client: ClientId) {
         self.end_session(client);
         // Calls that lack room then wait for the files to go.
         self.quota_ledger.last_unlink = self.now.moment;
-        Ok(Reply::Done)
     }
 }

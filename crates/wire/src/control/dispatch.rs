@@ -124,8 +124,14 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
             let Some(id) = peer.limited_id() else { return Some((call, FramePermit::default())) };
             Some((call, self.call_budget.try_take(&own, id, bytes)?))
         };
+        let mut last_request = None;
         loop {
-            let header = FrameHeader::read(&mut stream, S::MAX_FRAME_BYTES).await?;
+            let header = FrameHeader::read(&mut stream, S::MAX_FRAME_BYTES).await.inspect_err(|error| {
+                if let Some(request) = last_request.take_if(|_| error.kind() == io::ErrorKind::UnexpectedEof)
+                {
+                    tokio::spawn(self.handler.clone().call(peer, request));
+                }
+            })?;
             let body = self.read_body(&mut stream, &peer, header.length, outbox).await?;
             match header.kind {
                 Kind::Ping => _ = outbox.try_push(Frame::signal(Kind::Pong)),
@@ -143,6 +149,9 @@ impl<S: Service, H: Handler<S>> Dispatcher<S, H> {
                     },
                     None => outbox.push(Frame::new(Kind::Busy, header.call, &())).await,
                 },
+                Kind::LastRequest if header.length <= CALL_BYTES => {
+                    last_request = decode_if_supported::<S::Request>(&body.bytes, &peer)?
+                }
                 kind => return Err(malformed(format!("a caller sent a {kind:?} frame"))),
             }
         }

@@ -51,10 +51,12 @@ pub enum Kind {
     Pong,
     /// In place of a response: the server does not know the request, and has not handled it.
     Unsupported,
+    /// A request to handle if the caller's [process ends](super::Lifeline). Since protocol version 12.
+    LastRequest,
 }
 
 impl Kind {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Request,
         Self::Response,
         Self::Busy,
@@ -63,6 +65,7 @@ impl Kind {
         Self::Ping,
         Self::Pong,
         Self::Unsupported,
+        Self::LastRequest,
     ];
 }
 
@@ -123,6 +126,12 @@ impl Frame {
     pub fn within(self, limit: usize) -> Result<Self, Error> {
         let bytes = self.body_bytes();
         if bytes <= limit { Ok(self) } else { Err(Error::TooLarge { bytes, limit }) }
+    }
+
+    /// For a connection that has no [`Outbox`].
+    pub async fn write_to(&self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        stream.write_all(&self.0).await?;
+        stream.flush().await
     }
 
     pub fn cost(&self) -> u32 {

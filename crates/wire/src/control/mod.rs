@@ -6,6 +6,7 @@ mod dispatch;
 mod frame;
 mod frame_budget;
 mod leader;
+mod lifeline;
 mod race;
 mod simulated;
 
@@ -20,6 +21,7 @@ pub(crate) use dispatch::Dispatcher;
 pub use dispatch::{LARGE_FRAME_BUDGET_BYTES, LARGE_FRAME_BYTES};
 pub use frame::control_bytes_sent;
 pub use leader::LeaderClient;
+pub use lifeline::Lifeline;
 pub use race::HedgedCaller;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

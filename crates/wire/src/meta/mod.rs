@@ -216,6 +216,9 @@ pub enum Request {
     /// Ends an expired session, which frees what was kept for it. Admins only. Fails with [`Error::Invalid`] if the client
     /// has returned, and with [`Error::Busy`] while its late writes may still land. Since protocol version 11.
     EndSilentSession(ClientId),
+    /// The last request of a [`Lifeline`](crate::Lifeline): the session's process has ended, and will have no successor. The
+    /// session then ends when its lease does. Since protocol version 12.
+    ProcessEnded(ClientId),
 }
 
 /// How far a leader had made its volume's log durable. A client that has seen a position is a witness against any copy

@@ -30,6 +30,18 @@ async fn long_calls_hold_up_no_others_and_outlive_the_silence_limit() {
     assert!(polls.join_all().await.into_iter().all(|answer| answer == Ok(Answer::Released)));
 }
 
+#[tokio::test]
+async fn a_lifeline_that_a_living_process_closes_reports_nothing() {
+    let cluster = Cluster::new();
+    let (server, node) = cluster.start();
+    let mut lifeline =
+        Lifeline::new::<Echo>(&cluster.client, server.address(), &Ask::WaitForRelease, Duration::ZERO);
+    lifeline.await_first_attempt(TIMEOUT).await;
+    drop(lifeline);
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert_eq!(node.waiting.load(SeqCst), 0);
+}
+
 #[test]
 fn abandoned_calls_cannot_pile_up_in_the_server() {
     let cluster = Cluster::new();
