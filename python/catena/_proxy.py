@@ -28,15 +28,21 @@ if TYPE_CHECKING:
 
 # It forks first, so that the proxy is nobody's child, and keeps none of its starter's pipes open.
 # Some builds of Python close a range number by number. The listing includes its own, closed descriptor.
+# It serves other jobs too, so it takes all the cores of its control group, and does not start if its
+# starter's priority has been lowered since the socket was chosen.
 _PROGRAM = """
-import json, os, resource, signal, sys, types
+import contextlib, json, os, resource, signal, sys, types
 if os.fork():
     os._exit(0)
 os.setsid()
 signal.pthread_sigmask(signal.SIG_SETMASK, [])
 for descriptor in map(int, os.listdir("/proc/self/fd")):
     os.closerange(max(3, descriptor), descriptor + 1)
-for limit in map(int, sys.argv[3:]):
+if os.nice(0) > int(sys.argv[3]):
+    os._exit(1)
+with contextlib.suppress(OSError):
+    os.sched_setaffinity(0, range(os.sysconf("SC_NPROCESSORS_CONF")))
+for limit in map(int, sys.argv[4:]):
     resource.setrlimit(limit, resource.getrlimit(limit)[1:] * 2)
 sys.path.insert(0, sys.argv[1])
 import _native
@@ -74,7 +80,7 @@ def connect(settings: Settings, waits_for_ever: bool) -> _native.Session | None:
         return None
     library = os.path.dirname(_native.__file__)
     command = [sys.executable, "-I", "-S", "-c", _PROGRAM, library, json.dumps(asdict(settings))]
-    command += map(str, _LIMITS)
+    command += map(str, [os.nice(0), *_LIMITS])
     # The proxy may have been started by another job, and gives up by that job's limit.
     gives_up_at = time.monotonic() + (settings.wait_seconds or 0)
     while True:
@@ -103,6 +109,8 @@ def _socket_path(settings: Settings) -> Path:
         (settings.credentials, settings.managers, settings.encrypt_bulk),
         (settings.read_ahead_mib, settings.cache_mib),
         [resource.getrlimit(limit)[1] for limit in _LIMITS],
+        # An ordinary user cannot raise a priority again.
+        (os.nice(0), os.sched_getscheduler(0)),
         (library.st_size, library.st_mtime_ns),
     )
     return directory / hashlib.sha256(repr(identity).encode()).hexdigest()[:20]

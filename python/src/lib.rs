@@ -19,6 +19,7 @@ mod process;
 mod session;
 mod sigterm;
 mod status;
+mod stuck_sigterm;
 mod writing;
 
 #[pyo3::pymodule]

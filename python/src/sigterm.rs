@@ -22,6 +22,7 @@ use pyo3::prelude::*;
 
 use crate::call::{Handler, action_of, handler_address, python_handler};
 use crate::process::{self, MAX_ABRUPT_STALL};
+use crate::stuck_sigterm;
 
 type InformedHandler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 
@@ -29,6 +30,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Far longer than Python waits before it asks a thread for the interpreter's lock. The wait must end, because the signal
 /// may have interrupted a thread that holds a lock which saving needs.
 const MAX_HANDLER_WAIT: Duration = Duration::from_secs(1);
+/// How often the terminator looks for a signal that [no thread can take](crate::stuck_sigterm).
+const STUCK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The start of a `siginfo_t`, up to the sender's process, user and value.
 const SENDER_WORDS: usize = 8;
 
@@ -216,7 +219,14 @@ fn displaced_by(handler: sighandler_t) -> Option<&'static sigaction> {
     FOREIGN[STAND_INS.iter().position(|&stand_in| stand_in as sighandler_t == handler)?].get()
 }
 
+/// Whether the signal would have killed the process, but [`before_default`] has yet to get a thread to run on.
+fn is_default_held_up() -> bool {
+    action_of(SIGTERM).sa_sigaction == handler_address(before_default)
+        && stuck_sigterm::is_awaiting_a_thread()
+}
+
 fn await_signals() {
+    let mut was_held_up = false;
     while !IS_FATAL.load(SeqCst) {
         if MUST_SAVE.swap(false, SeqCst) {
             process::hand_all_files_back(MAX_ABRUPT_STALL);
@@ -229,7 +239,10 @@ fn await_signals() {
                 IS_HELD.store(false, SeqCst);
             }
         } else {
-            thread::park();
+            thread::park_timeout(STUCK_CHECK_INTERVAL);
+            // One look could merely precede the handler, which also holds its thread back.
+            let is_held_up = is_default_held_up();
+            IS_FATAL.fetch_or(mem::replace(&mut was_held_up, is_held_up) && is_held_up, SeqCst);
         }
     }
     let _ = thread::Builder::new().name("halting".into()).spawn(halt_interpreter);

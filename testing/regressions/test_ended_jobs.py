@@ -4,7 +4,6 @@ import contextlib
 import os
 import signal
 import sys
-import time
 from pathlib import Path
 from textwrap import dedent
 
@@ -16,7 +15,6 @@ from harness import (
     eventually,
     expect,
     in_thread,
-    known_issue,
     wait_until,
     write_file,
 )
@@ -95,29 +93,25 @@ def test_a_container_that_has_ended_keeps_no_space_of_a_file_that_its_proxy_had_
     expect_room_for_the_next(lab)
 
 
-@known_issue("terminated-worker-keeps-its-leases")
 def test_a_worker_with_a_native_handler_for_sigterm_returns_its_leases(lab: Lab) -> None:
     program = """
         import catena, ctypes, signal, time
         libc = ctypes.CDLL(None)
         libc.signal(signal.SIGTERM, ctypes.cast(libc._exit, ctypes.c_void_p))
-        began, client = time.monotonic(), catena.Client(read_proxy=False)
+        client = catena.Client(read_proxy=False)
         with client.open("/log", "wb") as log, client.open("/shard") as shard:
             log.write(shard.read())
-        print(f"{began}\\n", end="")
+        print("ready")
         time.sleep(600)
     """
     lab.up(mounts=1)
     write_file(shard := lab.path(0, "shard"), b"old")
-    began = float((job := start(lab, program)).output())
-    job.kill(signal.SIGTERM)
-    job.result()
+    (job := start(lab, program)).kill(signal.SIGTERM)
+    assert job.result().status == signal.SIGTERM, job.output()
     in_thread(write_file, shard, b"new").result()
-    # No lease of the worker's can expire within 10 s of its start.
-    expect(time.monotonic() - began < 9, "another host's write has waited for the worker's lease")
+    expect("session has expired" not in lab.log("meta-0"), "another host's write has waited for the lease")
 
 
-@known_issue("package-keeps-sigterm-from-ending-a-wait")
 def test_sigterm_ends_a_wait_on_a_mount_although_the_job_has_used_the_package(lab: Lab) -> None:
     program = """
         import catena, os, signal, sys
@@ -138,22 +132,37 @@ def test_sigterm_ends_a_wait_on_a_mount_although_the_job_has_used_the_package(la
     expect(job.has_ended(20), "the job goes on waiting")
 
 
-def priorities_of_proxies() -> list[int]:
-    """Other tests' proxies are in other network namespaces."""
+def test_a_sigterm_that_the_job_has_blocked_stays_pending(lab: Lab) -> None:
+    program = """
+        import catena, os, signal, time
+        catena.Client(read_proxy=False).open("/log", "wb").write(b"started")
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        os.kill(os.getpid(), signal.SIGTERM)
+        time.sleep(2)
+        print(signal.sigwait([signal.SIGTERM]) == signal.SIGTERM)
+    """
+    lab.up(mounts=1)
+    result = lab.spawn_python(dedent(program)).result()
+    expect((result.status, result.stdout) == (0, "True\n"), f"the job ends with {result}")
+
+
+def priorities_of_proxies() -> list[tuple[int, set[int]]]:
+    """The niceness and the cores of each. Other tests' proxies are in other network namespaces."""
     found = []
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             is_ours = (process / "ns/net").samefile("/proc/self/ns/net")
             if is_ours and b"serve_proxy" in (process / "cmdline").read_bytes():
-                found.append(os.getpriority(os.PRIO_PROCESS, int(process.name)))
+                pid = int(process.name)
+                found.append((os.getpriority(os.PRIO_PROCESS, pid), os.sched_getaffinity(pid)))
     return found
 
 
-@known_issue("proxy-keeps-its-starters-priority")
 def test_a_job_does_not_read_at_the_priority_of_the_one_that_started_the_proxy(lab: Lab) -> None:
     program = """
         import catena, os, sys, time
         os.nice(int(sys.argv[1]))
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
         client = catena.Client(read_proxy=True)
         print(client.open("/shard").read())
         time.sleep(600)
@@ -163,4 +172,5 @@ def test_a_job_does_not_read_at_the_priority_of_the_one_that_started_the_proxy(l
     start(lab, program, 1)
     start(lab, program, 0)
     assert (found := priorities_of_proxies())
-    expect(os.nice(0) in found, f"the job's niceness is {os.nice(0)}, and the proxies have {found}")
+    is_fit = any(niceness == os.nice(0) and cores >= os.sched_getaffinity(0) for niceness, cores in found)
+    expect(is_fit, f"the job's niceness is {os.nice(0)}, and the proxies have {found}")

@@ -288,7 +288,9 @@ impl Client {
 
     /// For a process that may be about to end: as [`Self::shutdown`], but the client keeps its locks and can go on.
     pub fn hand_files_back(&self) -> Result<()> {
-        self.core.flush_all()?
+        let outcome = self.core.flush_all()?;
+        self.core.give_read_leases_back();
+        outcome
     }
 
     /// Changes for as long as [`Self::shutdown`] or [`Self::hand_files_back`] is getting answers from the cluster.

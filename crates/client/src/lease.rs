@@ -5,8 +5,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use catena_os::clock;
 use catena_os::collections::HashMap;
+use catena_os::{clock, mpsc};
 use catena_types::{FormatLevel, Moment};
 use catena_wire::meta::{
     self, AfterCommit, Claim, InodeInfo, Lapse, LeaseMode, Notice, Operation, PendingAppend, Recall, Release,
@@ -28,6 +28,8 @@ const LOCATE_GRACE: Duration = Duration::from_millis(10);
 const MAX_RESUME_WAIT: Duration = Duration::from_secs(1);
 /// How often a failed write is reported again. Meta answers a release before it is durable, so a failover can lose one.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a process that may be about to end waits for meta to take its read leases back.
+const MAX_RELEASE_WAIT: Duration = Duration::from_secs(2);
 
 impl Core {
     /// Returns once the state allows what is wanted, in a valid session.
@@ -223,6 +225,24 @@ impl Core {
             state.end_mode();
         }
         (names || mode).then(|| Release { names, mode, ..state.release(inode.id) })
+    }
+
+    /// Gives up the names and the cached modes that no call is using. Meta is not awaited for long: it can also recall them.
+    pub fn give_read_leases_back(&self) {
+        let (sending, all_sent) = mpsc::sync_channel::<()>(1);
+        for session in self.sessions.all() {
+            let inodes = self.inodes.of(session.volume).into_iter();
+            let is_known = |inode: &Arc<Inode>| !inode.state.lock().is_unknown_to_meta();
+            let releases =
+                Vec::from_iter(inodes.filter(is_known).filter_map(|it| self.release_early(&it, true, true)));
+            let sending = sending.clone();
+            self.recalls.run(move || {
+                session.release(&releases);
+                drop(sending);
+            });
+        }
+        drop(sending);
+        let _ = all_sent.recv_timeout(MAX_RELEASE_WAIT);
     }
 
     fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, mut recall: Recall) {
