@@ -23,13 +23,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A volume that is down blocks unlocks in the others](down-volume-blocks-unlocks.md) | hang or crash |
 | [Some of meta's work still grows with the number of waiting calls](meta-retries-some-waiting-calls-at-every-tick.md) | hang |
 | [The mount's own `open` can break a program's file lease](mounts-open-breaks-a-file-lease.md) | hang or crash |
-| [Once a job has used the package, SIGTERM does not end its wait on a mount](package-keeps-sigterm-from-ending-a-wait.md) | hang |
 | [Some hangs were seen once, and never traced](some-hangs-were-never-traced.md) | hang or crash |
 | [`syncfs` stopped succeeding after a crash, on an emulated Linux 6.1](syncfs-stalled-on-an-emulated-kernel.md) | hang |
 | [Thousands of callers keep the mount from its own requests](thousands-of-callers-starve-the-mount.md) | hang |
 | [A write hangs on a host that was cut off while an upgrade was finalised](write-hangs-on-a-host-that-missed-an-upgrade.md) | hang |
 | [Writers that wait for one chain stop all large writes of their mount](writers-of-a-down-chain-block-their-mount.md) | hang |
-| [The append after the one that reports a lost lease fails too](append-fails-again-after-the-report.md) | broken promise |
 | [An append can give `EINTR` on a host whose mount was frozen, or keeps crashing while it is cut off](append-is-refused-after-crashes-in-a-partition.md) | broken promise |
 | [Valid calls fail while the mount can start no thread](calls-fail-while-the-mount-has-no-thread.md) | broken promise |
 | [A `close` reports a dead host's loss although the bytes have been written again](close-reports-a-loss-that-was-rewritten.md) | needless error |
@@ -38,19 +36,15 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
-| [A container that has ended keeps the space of files that its read proxy had read](finished-container-keeps-deleted-files.md) | broken promise |
 | [Deleted files on a chain that is down hold up the freeing of all space](garbage-on-a-down-chain-holds-up-all-space.md) | broken promise |
 | [A remount just before a failover can report a loss that did not happen](handover-before-a-failover-reports-a-loss.md) | needless error |
-| [A killed Python job keeps the space of files that it had closed](killed-job-keeps-deleted-files.md) | broken promise |
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
 | [A save whose refused bytes have been written again can still count as short](mended-save-still-counts-as-short.md) | needless error |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [After a failover, a link that an earlier call had followed can give a change `ESTALE`](old-link-uses-up-the-kernels-retry.md) | needless error |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
-| [A host's pause fails a log that has lost nothing](pause-fails-a-log-that-lost-nothing.md) | broken promise |
 | [The mount resumes a job that a scheduler has suspended](pause-resumes-a-suspended-job.md) | broken promise |
 | [While a volume is down, its root's owner can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md) | broken promise |
-| [The read proxy keeps its starter's cores and priority](proxy-keeps-its-starters-priority.md) | broken promise |
 | [A punch takes room, even another file's preallocated room](punch-takes-preallocated-room.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
@@ -60,7 +54,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A successor that takes over 1.5 s to join inflates its sizes](slow-join-inflates-a-successors-sizes.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
-| [A worker with a native handler for SIGTERM keeps its leases](terminated-worker-keeps-its-leases.md) | broken promise |
 | [Files give `EIO` after two drives have lost writes, although the third has them all](two-old-copies-put-a-current-one-in-doubt.md) | broken promise |
 
 ## Partly fixed
@@ -620,6 +613,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [One `msync` blocked other files' page faults and lock releases](msync-blocks-other-files.md) | hang or crash |
 | [A meta leader with a narrow link to etcd kept its term, and changes stalled](narrow-link-to-etcd-stalls-changes.md) | hang or crash |
 | [Mappings and backups failed in a cluster that was half upgraded](new-requests-failed-in-a-half-upgraded-cluster.md) | hang or crash |
+| [Once a job has used the package, SIGTERM does not end its wait on a mount](package-keeps-sigterm-from-ending-a-wait.md) | hang |
 | [A page read and a lowering of the size waited for each other](page-read-and-lowering-waited-for-each-other.md) | hang or crash |
 | [Another host's page reads starved a write that extended the file](page-reads-starved-a-growing-write.md) | hang or crash |
 | [A panic could hang the mount for good](panic-hangs-the-mount.md) | hang or crash |
@@ -690,6 +684,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A table that is lost just after `catena abandon` is restored with the chains awaited again](abandon-returns-before-the-drives-know.md) | broken promise |
 | [`catena accept --path` says that nothing below a graft is in doubt](accept-misreads-a-path-below-a-graft.md) | broken promise |
 | [The rename of an accepted file gives `EIO` although its missing bytes have returned](accepted-file-is-refused-after-its-bytes-return.md) | broken promise |
+| [The append after the one that reports a lost lease fails too](append-fails-again-after-the-report.md) | broken promise |
 | [An asynchronous overwrite gives `EINTR` after a remount](asynchronous-overwrite-is-refused-after-a-remount.md) | broken promise |
 | [A backup replaces the symbolic link or FIFO that it is sent to](backup-replaces-a-link.md) | broken promise |
 | [A bad sector ended a drive's log, and the server said nothing](bad-sector-ended-the-log-in-silence.md) | broken promise |
@@ -730,6 +725,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a chain is abandoned, each meta failover kept more snapshots](failovers-pin-snapshots-after-a-loss.md) | other |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [Finalising gave up before the drives knew the new level](finalising-gave-up-before-the-drives-knew.md) | needless error |
+| [A container that has ended keeps the space of files that its read proxy had read](finished-container-keeps-deleted-files.md) | broken promise |
 | [Adding another cluster's drive takes the server out of service](foreign-drive-takes-its-server-out.md) | broken promise |
 | [`catena forget` said that chains were being rebuilt, while they waited for `catena trust`](forget-hid-that-chains-wait.md) | broken promise |
 | [Writes were refused while a drive gave space back to its file system](free-space-dipped-during-a-punch.md) | broken promise |
@@ -748,6 +744,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A meta leader that was cut off for five minutes took healthy hosts' leases](isolated-meta-took-healthy-hosts-leases.md) | broken promise |
 | [A joiner that restarted forgot a block that it knew to be lost](joiner-forgot-a-lost-edge-block.md) | broken promise |
 | [A joiner gave up when a write met a slow background copy](joiner-gave-up-for-a-background-copy.md) | broken promise |
+| [A killed Python job keeps the space of files that it had closed](killed-job-keeps-deleted-files.md) | broken promise |
 | [A write that was killed at a meta failover failed its host's other descriptors](killed-write-at-a-failover-failed-other-descriptors.md) | broken promise |
 | [A lab could record a mount's supervisor as its serving process](lab-overwrote-a-mounts-process-id.md) | faulty test |
 | [The last drop of mapped pages made an upgrade stop all calls for a second](last-drop-stalls-an-upgrade.md) | broken promise |
@@ -778,8 +775,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Just after a failover, an owner buffers writes although another host has the file open for writing](owner-buffers-before-a-writer-has-rejoined.md) | broken promise |
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
 | [The Python package refused some contiguous buffers, and the move of a link](package-refused-some-buffers-and-a-move.md) | broken promise |
+| [A host's pause fails a log that has lost nothing](pause-fails-a-log-that-lost-nothing.md) | broken promise |
 | [On a full cluster, stores to a preallocated file were dropped](preallocated-mapping-gets-enospc.md) | broken promise |
 | [A job got another job's `wait_seconds` through the proxy](proxy-gave-a-job-anothers-limit.md) | broken promise |
+| [The read proxy keeps its starter's cores and priority](proxy-keeps-its-starters-priority.md) | broken promise |
 | [One job's resource limits make other jobs' reads fail](proxy-keeps-its-starters-resource-limits.md) | broken promise |
 | [One moment without descriptors broke large reads through the proxy](proxy-reads-failed-for-good.md) | broken promise |
 | [The read proxy could not be used from another PID namespace](proxy-refused-another-pid-namespace.md) | broken promise |
@@ -838,6 +837,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`syncfs` failed for good once a damaged file had been deleted](syncfs-failed-for-a-deleted-file-after-a-rejoin.md) | needless error |
 | [`restore table` undoes `abandon` and `drain`](table-restore-undoes-abandon-and-drain.md) | broken promise |
 | [Python: reads failed while the read proxy was being terminated](terminated-read-proxy-fails-reads.md) | broken promise |
+| [A worker with a native handler for SIGTERM keeps its leases](terminated-worker-keeps-its-leases.md) | broken promise |
 | [A test restarted etcd before the old process had ended](test-restarted-etcd-before-it-had-ended.md) | faulty test |
 | [A test stopped a standby that had just won the election](test-stopped-a-standby-that-had-just-won.md) | faulty test |
 | [A test took empty chunks past the end for losing copies](test-took-chunks-bound-ahead-for-losers.md) | broken promise |

@@ -5,7 +5,9 @@ from __future__ import annotations
 import gc
 import io
 from builtins import OSError, len  # noqa: UP029
+from contextlib import suppress
 from io import TextIOWrapper
+from types import MethodType
 
 BUFFERS = (io.BufferedWriter, io.BufferedRandom)
 
@@ -20,6 +22,7 @@ class Text(TextIOWrapper):
 
     passes = UNKNOWN
     _passes_next = OFFERED
+    _has_accepted = False
 
     def write(self, text: str) -> int:
         self.passes, self._passes_next = self._passes_next, UNKNOWN
@@ -27,9 +30,12 @@ class Text(TextIOWrapper):
             count = TextIOWrapper.write(self, text)
         except OSError:
             self._passes_next = OFFERED
+            if not self._has_accepted:
+                self._reset_encoder()
             raise
         finally:
             self.passes = UNKNOWN
+        self._has_accepted = True
         if len(text) > _CHUNK_BYTES:
             self._passes_next = OFFERED
         return count
@@ -44,6 +50,24 @@ class Text(TextIOWrapper):
         finally:
             self.passes = UNKNOWN
         self._passes_next = OFFERED
+
+    def close(self) -> None:
+        """The native `close` drops the pending text if a signal handler raises as it enters `flush`.
+
+        So it is given the native `flush`, before which no handler can run.
+        """
+        self.passes, self.__dict__["flush"] = ACCEPTED, MethodType(TextIOWrapper.flush, self)
+        try:
+            TextIOWrapper.close(self)
+        finally:
+            self.passes = UNKNOWN
+            self.__dict__.pop("flush", None)
+
+    def _reset_encoder(self) -> None:
+        """A refused first write has taken the byte order mark with it."""
+        with suppress(OSError):
+            if self.tell() == 0:
+                self.seek(0)
 
 
 def wrappers_of(stream: object) -> list[object]:

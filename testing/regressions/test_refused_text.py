@@ -4,13 +4,16 @@ import errno
 import gc
 import gzip
 import io
+import itertools
 import os
 import signal
+import sys
 import threading
+import zlib
 from typing import IO, Any
 
 import pytest
-from harness import MIB, Lab, attempt, eventually, expect, read_file, wait_until
+from harness import MIB, Lab, attempt, eventually, expect, known_issue, read_file, wait_until
 
 
 def up_with_a_quota(lab: Lab) -> Any:
@@ -123,3 +126,58 @@ def test_close_reports_text_that_a_signal_dropped_after_the_collector_was_frozen
     outcome, found = attempt(log.close), read_file(lab.path(0, "log"))
     expect(isinstance(outcome, OSError) or found == b"dropped\nlast\n", f"close succeeds, with {found!r}")
     expect(gc.get_freeze_count() > 0, "the program's objects are no longer frozen")
+
+
+def test_a_close_that_is_repeated_after_a_signal_stores_the_text_or_fails(lab: Lab) -> None:
+    def interrupt(_frame: object, event: str, _argument: object) -> None:
+        """A signal handler runs where this does: as a function in Python is entered."""
+        if event == "call" and next(calls) == moment:
+            raise KeyboardInterrupt
+
+    lab.up(servers=1, mounts=1)
+    files = lab.package().CatenaFileSystem()
+    for moment in itertools.count():
+        (text := files.open(f"/{moment}", "w")).write("pending\n")
+        calls, file = itertools.count(), text.buffer
+        try:
+            sys.setprofile(interrupt)
+            text.close()
+            sys.setprofile(None)
+            break
+        except OSError:
+            continue
+        except KeyboardInterrupt:
+            outcome = attempt(text.close) or attempt(file.close)
+        found = read_file(lab.path(0, str(moment)))
+        expect(isinstance(outcome, OSError) or found == b"pending\n", f"call {moment} leaves {found!r}")
+    assert moment > 0
+
+
+def test_a_first_write_that_is_repeated_after_a_refusal_has_its_byte_order_mark(lab: Lab) -> None:
+    files, record = up_with_a_quota(lab), "r" * 3 * MIB
+    text = files.open("/rows", "w", encoding="utf-16")
+    files.pipe_file("/old", bytes(12 * MIB))
+    with pytest.raises(OSError, match="quota"):
+        text.write(record)
+    files.rm("/old")
+    wait_until(lambda: attempt(text.write, record) == len(record), "there is room")
+    text.close()
+    found = read_file(lab.path(0, "rows"))
+    expect(found == record.encode("utf-16"), f"the file begins with {found[:4]!r}")
+
+
+@known_issue("flush-succeeded-without-refused-text")
+def test_close_fails_once_the_bytes_of_a_codec_that_is_no_stream_have_been_refused(lab: Lab) -> None:
+    class Codec:
+        def __init__(self, file: IO[bytes]) -> None:
+            self.file, self.state = file, zlib.compressobj(0)
+
+        def write(self, data: bytes) -> None:
+            self.file.write(self.state.compress(data))
+
+    files = up_with_a_quota(lab)
+    (codec := Codec(files.open("/rows", "wb"))).write(b"accepted")
+    files.pipe_file("/old", bytes(12 * MIB))
+    with pytest.raises(OSError, match="quota"):
+        codec.write(bytes(6 * MIB))
+    expect(isinstance(attempt(codec.file.close), OSError), "close succeeds without the codec's bytes")
