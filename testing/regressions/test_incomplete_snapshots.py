@@ -94,6 +94,29 @@ def test_a_restore_by_any_name_of_an_incomplete_file_says_so(lab: Lab) -> None:
         expect(restored.status == INCOMPLETE, f"a restore of {name} gives {restored}")
 
 
+def test_a_restore_leaves_out_a_save_that_lacks_dropped_writes_but_not_a_log(lab: Lab) -> None:
+    lab.up()
+    tree = make_tree(lab)
+    write_file(tree / "save", b"half")
+    os.pwrite(opened(lab.path(1, "tree/save")), b"unsynced", 4)
+    os.write(os.open(lab.path(1, "tree/job/log"), os.O_WRONLY | os.O_APPEND), b"unsynced")
+    lab.kill("mount-1")
+    assert lab.catena("snapshot", "create", tree, "first", check=False).status == INCOMPLETE
+    (tree / "save").write_bytes(b"saved again")
+    (tree / "job/log").unlink()
+    lab.kill("meta-0")
+    lab.do("start", "meta-0")
+
+    for destination in tree, lab.path(0, "copy"):
+        restored = lab.catena(
+            "snapshot", "restore", tree / ".snapshots/first", destination, "--replace", check=False
+        )
+        expect("save was left out" in restored.stderr, f"a restore gives {restored}")
+        expect(read_file(destination / "job/log") == b"synced", "the log is not restored")
+    expect(read_file(tree / "save") == b"saved again", "a short file has replaced a good one")
+    expect(not lab.path(0, "copy/save").exists(), "a short file is restored as a good one")
+
+
 def test_a_file_that_a_schedule_left_out_keeps_its_name_and_gives_an_error(lab: Lab) -> None:
     lab.up()
     tree = make_tree(lab)

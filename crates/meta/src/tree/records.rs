@@ -425,6 +425,8 @@ pub enum Change {
     OpenAtBackup { inode: InodeId, purpose: Option<Purpose> },
     /// Needs `Feature::DatedLosses`.
     LatestLoss(LatestLoss),
+    /// Those of a snapshot's omissions that lack dropped or refused writes, in order. Needs `Feature::StoredFlaws`.
+    ShortMembers { id: u64, files: Option<Vec<InodeId>> },
 }
 
 /// When a volume last learned that files lack bytes.

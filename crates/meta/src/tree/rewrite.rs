@@ -100,8 +100,10 @@ impl Rewrite {
                 None => self.begin(Stage::Omissions(Cursor::Start), tree),
             },
             Stage::Omissions(cursor) => {
-                let row = cursor.advance(&tree.snapshots.omissions);
-                Vec::from_iter(row.map(|(id, row)| Change::Omissions { id, omissions: Some(row.clone()) }))
+                let Some((id, row)) = cursor.advance(&tree.snapshots.omissions) else { return Vec::new() };
+                let short = tree.snapshots.short_members.get(&id);
+                let short = short.map(|files| Change::ShortMembers { id, files: Some(files.clone()) });
+                [Change::Omissions { id, omissions: Some(row.clone()) }].into_iter().chain(short).collect()
             }
         }
     }

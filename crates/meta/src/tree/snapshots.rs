@@ -41,6 +41,8 @@ pub struct Snapshots {
     pub frozen_below: BTreeMap<InodeId, u64>,
     /// By snapshot, for those that have any.
     pub omissions: BTreeMap<u64, Omissions>,
+    /// By snapshot: the files that read well, but lack writes.
+    pub short_members: BTreeMap<u64, Vec<InodeId>>,
     /// By directory and interval in seconds.
     pub schedules: BTreeMap<(InodeId, u32), StoredSchedule>,
     /// The key of each page in `members`, by its first view.

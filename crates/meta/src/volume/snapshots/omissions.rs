@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use catena_types::{Feature, InodeId};
-use catena_wire::meta::{Error, MAX_OMISSIONS, Name, Omission, Reply, Requester, Response};
+use catena_wire::meta::{Error, MAX_OMISSIONS, Name, Omission, Reply, Requester, Response, Unsynced};
 
 use crate::tree::{Change, Omissions, Tree};
 use crate::volume::Volume;
@@ -92,6 +92,22 @@ impl Volume {
         );
         self.unstored_omissions.insert(id, omissions);
         self.store_omissions();
+        self.record_short_members(id);
+    }
+
+    /// A chunk that is lost or in doubt fails every file that names it. Missing writes leave no such trace, so a restore needs this list.
+    /// A log that has lost only its tail is worth restoring as it is.
+    fn record_short_members(&mut self, id: u64) {
+        let dropped =
+            self.files_with_dropped_writes().filter(|&it| self.unreported_loss(it) == Unsynced::Writes);
+        let short = dropped.chain(self.files_that_end_short()).chain(self.files_with_stores_in_doubt());
+        let short = BTreeSet::from_iter(short.filter(|&it| self.tree.snapshots.view_of(id, it).is_some()));
+        if !short.is_empty() && self.tree.format_level.allows(Feature::StoredFlaws) {
+            self.change(Change::ShortMembers {
+                id,
+                files: Some(short.into_iter().take(MAX_RECORDED).collect()),
+            });
+        }
     }
 
     /// Moves the records that are only in memory into the tree, if the format level allows that.
@@ -107,6 +123,9 @@ impl Volume {
         self.unstored_omissions.remove(&id);
         if self.tree.snapshots.omissions.contains_key(&id) {
             self.change(Change::Omissions { id, omissions: None });
+        }
+        if self.tree.snapshots.short_members.contains_key(&id) {
+            self.change(Change::ShortMembers { id, files: None });
         }
     }
 

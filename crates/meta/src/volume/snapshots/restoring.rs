@@ -30,6 +30,8 @@ impl Volume {
         }
         let (old, layout) = (source.record.clone(), source.layout.clone());
         let is_dense = self.tree.is_dense_view(&source);
+        let short = self.tree.snapshots.short_members.get(&source.snapshot_id);
+        let is_short = short.is_some_and(|files| files.binary_search(&source.member).is_ok());
         let mut origins = self.tree.origins_of_view(&source);
         let parts = by_origin(view, &origins, &layout).into_iter();
         let retained = Vec::from_iter(
@@ -64,6 +66,9 @@ impl Volume {
         }
         for (origin, part) in retained {
             self.count_retained(origin, |counted| counted.minus(part));
+        }
+        if is_short {
+            self.record_dropped_stores(inode);
         }
         Ok(inode)
     }
