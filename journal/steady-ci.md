@@ -179,3 +179,9 @@ The reader's `open` of a listed file rightly gave `ENOENT`, which the check repo
 `6e635d91` had 3,225 passes and 1 failure: the test of a fenced write that only the trusted copy had staged, after a power cut. The cut took the drives' record of the fence's commit.
 The manager preserved both returning copies, and rightly listed the chain under `possibly_diverged`, but the test waited for it under `rolled_back`. That case now accepts either.
 It passed 30 runs beside busy loops, none of which met that order. With the servers frozen just before the cut, 3 of 30 more runs met it, and all 30 passed.
+
+## One test's stall held up the end of all others
+
+Eight runs of one test stood still together for 90 s after their last step, and one failed with "some of the test's processes cannot be killed".
+The sandbox found its children by reading `stat` of every process on the machine. That read waits while its process is in `execve`, and an `execve` closes files, so it can hang on another test's mount. This is from reading the kernel: the process that blocked was not caught.
+The sandbox now reads only its own threads' lists of children.

@@ -142,10 +142,11 @@ class Connections:
 
 def kill_children():
     """Whether none is left. The children of those that die become ours, for the next round."""
-    for stat in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError, IndexError):
-            if int((stat / "stat").read_bytes().rpartition(b")")[2].split()[1]) == os.getpid():
-                os.kill(int(stat.name), signal.SIGKILL)
+    # Reading another process's `stat` waits while that one is in `execve`, which can hang on another test's mount.
+    for thread in Path("/proc/self/task").iterdir():
+        with contextlib.suppress(OSError):
+            for child in (thread / "children").read_text().split():
+                os.kill(int(child), signal.SIGKILL)
     try:
         while os.waitpid(-1, os.WNOHANG)[0]:
             pass
