@@ -9,9 +9,9 @@ from threading import Barrier
 from typing import Any
 
 import pytest
-from harness import Lab, attempt, expect, in_thread, read_file, write_file
+from harness import Lab, attempt, expect, in_thread, libc, read_file, wait_until, write_file
 from harness.calls import Call
-from test_lost_locks import is_eio
+from test_lost_locks import is_eio, partition
 from test_restores import back_up
 
 # Each takes the module `os` or the package's client, and a directory that has the file `shard`.
@@ -217,6 +217,24 @@ def test_a_late_change_through_a_descriptor_follows_its_file(lab: Lab) -> None:
     outcomes = [call.outcome(60) for call in late.values()]
     expect(outcomes == [None, None], f"the calls give {outcomes}")
     assert (final.stat().st_mode & 0o777, os.listxattr(final)) == (0o400, ["user.step"])
+
+
+def test_fallocate_clears_set_id_bits_after_a_crash_in_a_partition(lab: Lab) -> None:
+    def crash_in_a_partition() -> None:
+        with partition(lab):
+            wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+            lab.do("crash", "mount-0")
+
+    lab.up()
+    here, there = lab.paths("program")
+    write_file(there, b"text")
+    there.chmod(0o6777)
+    file = os.open(here, os.O_RDWR)
+    # With another user's ID, a thread may not keep the bits.
+    calls = (lambda: libc.setfsuid(1000), lambda: os.posix_fallocate(file, 0, 9))
+    outcome = start_together({"fallocate": calls}, crash_in_a_partition)["fallocate"].outcome(60)
+    expect(outcome is None, f"the call gives {outcome}")
+    assert (there.stat().st_mode & 0o7777, there.stat().st_size) == (0o777, 9)
 
 
 @pytest.mark.parametrize("waiting", ["in the walk", "in the change"])

@@ -476,6 +476,7 @@ fn interpret(RawCall { number, arguments, width, .. }: RawCall) -> SystemCall {
         (libc::SYS_renameat, &[_, old, _, new, ..]) => SystemCall::Rename { paths: [old, new] },
         (libc::SYS_fchdir | libc::SYS_fstat | libc::SYS_fchmod | libc::SYS_fchown, _)
         | (libc::SYS_fgetxattr | libc::SYS_fsetxattr | libc::SYS_fremovexattr, _)
+        | (libc::SYS_fallocate, _)
         | (libc::SYS_utimensat, &[_, 0, ..]) => SystemCall::OnDescriptor,
         (libc::SYS_newfstatat, &[_, _, _, flags, ..]) | (libc::SYS_statx, &[_, _, flags, ..])
             if flags as i32 & libc::AT_EMPTY_PATH != 0 =>
