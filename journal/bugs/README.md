@@ -11,11 +11,13 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [For a second after a writer closes a copy of its descriptor, other hosts' writes are not durable](closed-copy-lets-other-hosts-buffer.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
 | [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
+| [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
 | [`FIONREAD` stays too large on a host that was frozen during a truncate](fionread-stays-too-large-after-a-freeze.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [A killed process's write can land in some of its chunks only](killed-shared-write-skips-a-chunk.md) | wrong answer |
 | [Drives that return after a volume's restore change its files](merge-after-a-restore-changes-restored-files.md) | wrong answer |
 | [A shared write that gives `ENOSPC` can have stored one of its chunks](refused-shared-write-stores-a-part.md) | wrong answer |
+| [`lseek` can show a size before other hosts have it](seek-shows-a-size-before-other-hosts-have-it.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [A crash with thousands of modified mapped files hangs the mount](crash-with-many-modified-files-hangs-the-mount.md) | hang |
@@ -42,6 +44,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A save whose refused bytes have been written again can still count as short](mended-save-still-counts-as-short.md) | needless error |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [After a failover, a link that an earlier call had followed can give a change `ESTALE`](old-link-uses-up-the-kernels-retry.md) | needless error |
+| [A log that lost its tail before level 8 counts as a short save](older-loss-of-a-log-counts-as-a-saves.md) | needless error |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
 | [The mount resumes a job that a scheduler has suspended](pause-resumes-a-suspended-job.md) | broken promise |
 | [While a volume is down, its root's owner can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md) | broken promise |
@@ -307,6 +310,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [On a busy host, a `stat` or a `chmod` still zeroed another host's later write](slow-stat-or-chmod-zeroed-a-later-write.md) | lost data |
 | [One lock on a few bytes exempted a mapping from every check](small-lock-hid-a-mapping.md) | lost data |
 | [A snapshot omitted dropped writes without saying so](snapshot-omits-dropped-writes.md) | lost data |
+| [Restoring a snapshot turned a short file into a good one](snapshot-restore-cleared-dropped-writes.md) | lost data |
 | [A snapshot took a save that the quota had cut short for complete](snapshot-took-a-refused-save-for-whole.md) | lost data |
 | [On a mount, a snapshot's deletion that has waited through a restore still deletes](snapshots-deletion-is-replayed-after-a-restore.md) | lost data |
 | [Three spellings of one rack counted as three failure domains](spellings-of-a-rack-counted-as-three.md) | lost data |
@@ -723,6 +727,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A meta failover forgets the promised room](failover-forgets-promised-room.md) | broken promise |
 | [Each meta failover restarted the wait for a dead host](failover-restarts-the-wait-for-a-dead-host.md) | broken promise |
 | [After a chain is abandoned, each meta failover kept more snapshots](failovers-pin-snapshots-after-a-loss.md) | other |
+| [`fallocate` on a set-ID file gave `ESTALE` after a crash in a partition](fallocate-gave-estale-after-a-crash.md) | needless error |
 | [`fallocate` promises space that does not exist](fallocate-reserves-nothing.md) | broken promise |
 | [Finalising gave up before the drives knew the new level](finalising-gave-up-before-the-drives-knew.md) | needless error |
 | [A container that has ended keeps the space of files that its read proxy had read](finished-container-keeps-deleted-files.md) | broken promise |

@@ -11,6 +11,7 @@ from harness import (
     attempt,
     eventually,
     expect,
+    known_issue,
     read_file,
     wait_until,
     write_file,
@@ -79,3 +80,19 @@ def test_the_status_reports_a_file_that_a_restore_lost_before_finalising(lab: La
     wait_until(lambda: "doubt" not in lab.admin("status", check=False).stdout, "no file is in doubt")
     is_reported = eventually(lambda: lab.admin("status", check=False).status == DATA_LOST, 20)
     expect(is_reported, "the status reports no lost data")
+
+
+@known_issue("older-loss-of-a-log-counts-as-a-saves")
+def test_a_log_that_lost_its_tail_before_finalising_fails_one_rename_of_its_directory(lab: Lab) -> None:
+    start_unfinalised(lab)
+    (run := lab.path(0, "run")).mkdir()
+    write_file(run / "log", b"synced")
+    os.write(os.open(lab.path(1, "run/log"), os.O_WRONLY | os.O_APPEND), b"unsynced")
+    lab.kill("mount-1")
+    assert read_file(run / "log") == b"synced"
+    lab.kill("meta-0")
+    lab.do("start", "meta-0")
+    finalise(lab)
+
+    renames = [attempt(os.rename, run, lab.path(0, "old run")) for _ in range(2)]
+    expect(None in renames, f"the renames give {renames}")

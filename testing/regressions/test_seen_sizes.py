@@ -16,6 +16,7 @@ from harness import (
     freeze,
     in_process,
     in_thread,
+    known_issue,
     libc,
     read_file,
     summary,
@@ -23,6 +24,7 @@ from harness import (
     write_file,
 )
 from harness.reads import Reader, remembered_size
+from test_lowered_sizes import unread_bytes
 
 
 def read_beside_unannounced_growth(lab: Lab, host: int, call: Callable[[int], object]) -> bytes:
@@ -184,3 +186,41 @@ def test_a_copy_that_growth_overtakes_is_short_and_the_next_goes_on(lab: Lab) ->
     assert count == PAGE
     assert os.copy_file_range(source, target, MIB, start + count, count) == 2 * PAGE
     assert os.pread(target, MIB, 0) == b"a" * PAGE + b"b" * 2 * PAGE
+
+
+# The notice must arrive between the answer to an `lseek` and its caller's waking.
+@known_issue("seek-shows-a-size-before-other-hosts-have-it", sometimes=True)
+def test_sendfile_reaches_the_end_that_another_hosts_lseek_has_given(lab: Lab) -> None:
+    def append_for_ever(host: int) -> None:
+        log = os.open(paths[host], os.O_WRONLY | os.O_APPEND)
+        while True:
+            os.write(log, b"line\n")
+
+    lab.up(mounts=6)
+    paths, sink = lab.paths("log"), os.memfd_create("sink")
+    write_file(paths[0], b"header\n")
+    for host in range(2, 6):
+        in_process(append_for_ever, host)
+    ours, theirs = (os.open(path, os.O_RDONLY) for path in paths[:2])
+    end = time.monotonic() + 10
+    while time.monotonic() < end:
+        size = os.lseek(ours, 0, os.SEEK_END)
+        # Most rounds need no read.
+        is_reached = remembered_size(theirs) >= size or os.sendfile(sink, theirs, size - 1, 1) == 1
+        expect(is_reached, f"the file ends before {size}")
+
+
+@known_issue("fionread-shows-a-buffered-size")
+def test_fionread_shows_no_size_that_a_writers_death_takes_back(lab: Lab) -> None:
+    lab.up(mounts=3)
+    paths = lab.paths("checkpoint")
+    write_file(paths[0], b"")
+    reader = os.open(paths[0], os.O_RDONLY)
+    for host in 1, 2:
+        file = os.open(paths[host], os.O_WRONLY)
+        for step in range(18):
+            os.pwrite(file, b"x" * MIB, (32 * (host - 1) + step) * MIB)
+    seen = unread_bytes(reader)
+    lab.kill("mount-2")
+    size = paths[0].stat().st_size
+    expect(size >= seen, f"a reader saw {seen} bytes, and the file has {size}")
