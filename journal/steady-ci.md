@@ -185,3 +185,13 @@ It passed 30 runs beside busy loops, none of which met that order. With the serv
 Eight runs of one test stood still together for 90 s after their last step, and one failed with "some of the test's processes cannot be killed".
 The sandbox found its children by reading `stat` of every process on the machine. That read waits while its process is in `execve`, and an `execve` closes files, so it can hang on another test's mount. This is from reading the kernel: the process that blocked was not caught.
 The sandbox now reads only its own threads' lists of children.
+
+## A hang that left no logs
+
+CI kept only that `test_a_file_in_doubt_can_be_replaced_or_deleted` had not ended. Reading found [a change of witnesses that never ended](bugs/change-of-witnesses-never-ended.md), at the times at which that test kills its servers.
+Our first guess was the set-up's endless search for a file on each chain.
+
+A failure's first lines now give the test's line, and the kernel's function in which a hung call waits. A test whose only thread waited for a mount used to print no stack at all, since it could not take the signal.
+Each job also has a mount namespace of its own, since [one lab's pause stopped other labs' servers](bugs/tracer-outlived-its-pause.md).
+
+Not traced: `test_an_overwrite_that_outlasts_its_lease_changes_the_files_times` gave `EIO` in both of two runs on a disk whose writes took seconds. It passed on a quiet disk, and in memory.
