@@ -96,6 +96,8 @@ struct World {
     lock: Option<usize>,
     requests: u64,
     mount: RememberedSize,
+    /// Whether an append that has moved learns its end, as one that waits for its announcement does.
+    are_ends_known: bool,
     calls: Vec<Call>,
 }
 
@@ -181,8 +183,8 @@ impl World {
                 self.true_size = self.true_size.max(end);
                 let (shown, trusts) = match end == size + 1 {
                     true => (Shown::Write { request, end: size + 1 }, Bug::TrustsKernelToCountWrites),
-                    // An append whose end is unknown raises the size more often than this.
-                    false => (Shown::Size(end), Bug::TrustsKernelToCountAppends),
+                    false if self.are_ends_known => (Shown::Size(end), Bug::TrustsKernelToCountAppends),
+                    false => (Shown::Append, Bug::TrustsKernelToCountAppends),
                 };
                 let misses_rest = self.mount.may_miss(shown.rest_of_file(self.true_size))
                     && bug != Some(Bug::ChangesShowOnlyTheirEnd);
@@ -347,9 +349,19 @@ fn explore(kinds: &[Kind], bug: Option<Bug>) -> Result<usize, &'static str> {
         .map(|&kind| Call { kind, step: 0, request: 0, size: 0, is_overtaken: false, shown: 0, raise: None })
         .collect();
     let mount = RememberedSize::exactly(FIRST_SIZE);
-    let first =
-        World { true_size: FIRST_SIZE, kernel_size: FIRST_SIZE, lock: None, requests: 2, mount, calls };
-    let (mut seen, mut unexplored) = (HashSet::new(), vec![first]);
+    let first = World {
+        true_size: FIRST_SIZE,
+        kernel_size: FIRST_SIZE,
+        lock: None,
+        requests: 2,
+        mount,
+        are_ends_known: false,
+        calls,
+    };
+    let has_append = kinds.contains(&Kind::AsynchronousWrite(None));
+    let mut unexplored = Vec::from_iter(has_append.then(|| World { are_ends_known: true, ..first.clone() }));
+    unexplored.push(first);
+    let mut seen = HashSet::new();
     while let Some(world) = unexplored.pop() {
         for index in 0..kinds.len() {
             let mut next = world.clone();
