@@ -76,6 +76,6 @@ Timings are from a debug build on four busy cores, beside seven other builds and
 - Only `SIGKILL` ends a paused process. `SIGTERM` and Ctrl-C take effect when the pause ends, which can be at the end of an outage.
 - A paused thread is woken as by a signal without a handler. Most calls restart, but `epoll_wait` and a few others give `EINTR`, as after a debugger's attach.
 - A system call that is under way still finishes. So a `read` into a mapping can [lose its bytes](bugs/read-into-a-mapping-loses-the-bytes.md) to a discard.
-- A process cannot be paused if a security module hides it, or if it is outside the mount's PID namespace. The users of an overlay above the mount are [found only in part](bugs/mapping-through-an-overlay-stays-stale.md).
+- A process cannot be paused if a security module hides it, or if it is outside the mount's PID namespace. The users of an overlay above the mount are [found by their inode numbers](bugs/mapping-through-an-overlay-stays-stale.md).
 - If a mount's two processes, or two mounts, pause one process at once, the second uses `SIGSTOP`.
 - Some process of the mount must run. See [the frozen mount](bugs/mapping-stays-stale-on-a-cut-off-host.md).

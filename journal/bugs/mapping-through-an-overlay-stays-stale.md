@@ -1,6 +1,6 @@
 # A mapping through an overlay stays stale after a fault
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A reader had mapped a file through an overlay whose lower layer was the mount, and another process had modified some of its pages. The serving process was frozen. The reader loaded old bytes after another host's `fsync`.
 
@@ -8,14 +8,17 @@
 
 **Cause.** The pages could not be dropped in time, so their users had to be [paused](../paused-mappers.md). The search goes by the mount's device, and `/proc/PID/maps` shows the overlay's.
 
-**Fix.** The search takes from each namespace's `mountinfo` the overlays that have a layer on the mount. Every mapping of such an overlay counts as one of the file in question.
+**Fix.** The search takes the overlays from each namespace's `mountinfo`. A mapping or a descriptor of any overlay counts if it shows the inode number in question, which an overlay takes from its layer, apart from the top bits that `xino` uses.
+If a layer's path lies on the mount as text, every file of that overlay counts, since with `metacopy` or data layers the number is another file's.
 
-**Cost.** A pause for any file also stops the processes that map any file of such an overlay, including a container whose root it is.
-
-**Still open.** The kernel shows a layer's path as it was given, and resolving it could wait for the very mount that has failed. So an overlay is missed if that path was relative, led through a symbolic link, or was in a third namespace.
-Nor is a process found that has the file open through an overlay for `sendfile`, and maps nothing of it.
-
-**Two slips in the first fix,** both found by reading it. A container's root counted as such an overlay if its layers' path on the host began like the mount's path inside (`a_containers_root_is_judged_by_the_hosts_paths`).
+**The first fix** had only the second rule, and only for mappings. The kernel shows a layer's path as it was given, and resolving it could wait for the very mount that has failed.
+So it missed a path that was relative, led through a symbolic link, or was in a third namespace, and any process that only had the file open for `sendfile`.
+Two more slips were found by reading it. A container's root counted if its layers' path on the host began like the mount's path inside (`a_containers_root_is_judged_by_the_hosts_paths`).
 And one process's list of mounts stood for its whole namespace, although a chrooted one sees only a part. No test has a chrooted process.
 
-**Test.** `test_a_mapping_through_an_overlay_gives_no_old_bytes` in `testing/regressions/test_paused_mappers.py`. `test_a_mapping_through_an_overlay_on_a_symbolic_link_gives_no_old_bytes` is expected to fail.
+**Cost.** A pause for any file also stops the processes that use any file of an overlay whose layer's path lies on the mount. It also stops one that uses another overlay's file with the same inode number.
+
+**Limits.** `/proc` does not identify an overlay that no namespace lists, as after `umount --lazy`, nor before Linux 5.8 the overlay of a descriptor. It shows neither the path nor the number if `metacopy` or data layers are combined with such a path.
+
+**Test.** `test_a_mapping_through_an_overlay_gives_no_old_bytes`, `test_a_mapping_through_an_overlay_on_a_symbolic_link_gives_no_old_bytes` and
+`test_sendfile_through_an_overlay_on_a_relative_path_gives_no_old_bytes` in `testing/regressions/test_paused_mappers.py`.

@@ -25,7 +25,6 @@ from harness import (
     expect,
     in_process,
     in_thread,
-    known_issue,
     libc,
     metric,
     read_file,
@@ -98,33 +97,50 @@ def test_a_pause_is_logged_and_counted_and_spares_other_processes(lab: Lab) -> N
     expect(eventually(lambda: pauses(lab) > 0), "the pause is not counted")
 
 
-def load_through_an_overlay(lab: Lab, layer: Path) -> None:
+def read_through_an_overlay(lab: Lab, layer: str, way: str) -> None:
+    """The path of the overlay's layer is `layer`, in the lab's scratch directory."""
+
     def prepare() -> Callable[[], bytes]:
-        mapping = Mapping(os.open(merged / "array", os.O_RDONLY), LAST + PAGE, writable=False)
+        (reading, writing), file = os.pipe(), os.open("merged/array", os.O_RDONLY)
+        if way == "sendfile":
+            return lambda: os.read(reading, os.sendfile(writing, file, LAST // 2 + 8, len(NEW)))
+        mapping = Mapping(file, LAST + PAGE, writable=False)
+        os.close(file)
         return lambda: mapping.try_load(LAST // 2 + 8, len(NEW))
 
+    def prepare_bystander() -> Callable[[], int]:
+        Mapping(os.open("merged/local", os.O_RDONLY), PAGE, writable=False)
+        return os.getpid
+
     lab.up()
-    (merged := lab.scratch / "merged").mkdir()
-    (empty := lab.scratch / "empty").mkdir()
-    checked(libc.mount(b"none", bytes(merged), b"overlay", 0, f"lowerdir={empty}:{layer}".encode()))
+    os.chdir(lab.scratch)
+    for name in "merged", "top":
+        os.mkdir(name)
+    write_file(Path("top/local"), bytes(PAGE))
+    checked(libc.mount(b"none", b"merged", b"overlay", 0, f"lowerdir=top:{layer}".encode()))
     write_file(lab.path(1, "array"), OLD, LAST)
-    reader, _storer = Worker(prepare), behind_modified_pages(lab)
+    reader, bystander, _storer = Worker(prepare), Worker(prepare_bystander), behind_modified_pages(lab)
     assert reader.ask() == bytes(len(NEW))
     overwrite_behind_a_frozen_mount(lab)
     # A load can also wait because a drop happens to have its page locked.
     expect(is_paused(reader.pid), "the process is not paused")
     found = reader.ask(seconds=1)
-    expect(found is HUNG, f"after another host's synced write, the mapping gives {found!r}")
+    expect(found is HUNG, f"after another host's synced write, {way} gives {found!r}")
+    if not Path(layer).is_relative_to(lab.path(0)):
+        expect(bystander.ask() == bystander.pid, "a process that uses another file of the overlay is paused")
 
 
 def test_a_mapping_through_an_overlay_gives_no_old_bytes(lab: Lab) -> None:
-    load_through_an_overlay(lab, lab.path(0))
+    read_through_an_overlay(lab, str(lab.path(0)), "a load")
 
 
-@known_issue("mapping-through-an-overlay-stays-stale")
 def test_a_mapping_through_an_overlay_on_a_symbolic_link_gives_no_old_bytes(lab: Lab) -> None:
     (link := lab.scratch / "link").symlink_to(lab.path(0))
-    load_through_an_overlay(lab, link)
+    read_through_an_overlay(lab, str(link), "a load")
+
+
+def test_sendfile_through_an_overlay_on_a_relative_path_gives_no_old_bytes(lab: Lab) -> None:
+    read_through_an_overlay(lab, os.path.relpath(lab.path(0), lab.scratch), "sendfile")
 
 
 def test_sendfile_gives_no_old_bytes_to_a_process_that_has_no_mapping(lab: Lab) -> None:

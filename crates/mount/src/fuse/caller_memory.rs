@@ -215,42 +215,21 @@ impl CallerMemory {
         outcome.ok_or(Errno::SRCH.into())
     }
 
-    /// Offers the device and the inode of each mapping on these devices, until one is wanted.
+    /// Offers each mapping of a file, until one is wanted.
     pub fn maps_file(
         &self,
-        devices: &[DeviceNumber],
         budget: &Budget,
-        mut is_wanted: impl FnMut(DeviceNumber, u64) -> bool,
+        mut is_wanted: impl FnMut(&MappedFile) -> bool,
     ) -> io::Result<bool> {
-        let names = Vec::from_iter(devices.iter().map(|&device| (device, device.as_in_proc())));
-        self.any_mapping_within(budget, |line| {
-            let mut words = line.split(' ').skip(3);
-            let device = words.next().and_then(|word| names.iter().find(|(_, name)| name == word));
-            let inode = words.next().and_then(|word| word.parse().ok());
-            device.zip(inode).is_some_and(|(&(device, _), inode)| is_wanted(device, inode))
-        })
+        self.any_mapping_within(budget, |line| MappedFile::in_line(line).is_some_and(|it| is_wanted(&it)))
     }
 
-    /// The same for the mappings that can store to their file, now or after `mprotect`.
-    pub fn can_store_to_file(
-        &self,
-        devices: &[DeviceNumber],
-        budget: &Budget,
-        mut is_wanted: impl FnMut(DeviceNumber, u64) -> bool,
-    ) -> io::Result<bool> {
-        let names = Vec::from_iter(devices.iter().map(|&device| (device, device.as_in_proc())));
-        self.any_mapping_within(budget, |line| {
-            names.iter().any(|(device, name)| {
-                mapping_in(line, name)
-                    .is_some_and(|(at, inode)| !self.is_read_only(at) && is_wanted(*device, inode))
-            })
-        })
-    }
-
-    /// Whether the mapping's file was opened only for reading. `maps` calls such a mapping shared too.
-    fn is_read_only(&self, Range { start, end }: Range<u64>) -> bool {
-        let link = std::fs::symlink_metadata(format!("/proc/{}/map_files/{start:x}-{end:x}", self.thread));
-        link.is_ok_and(|link| link.mode() & libc::S_IWUSR == 0)
+    /// Whether the mapping can store to its file, now or after `mprotect`. `maps` also calls it shared if the file was opened only for
+    /// reading.
+    pub fn can_store_to(&self, mapping: &MappedFile) -> bool {
+        let Range { start, end } = mapping.addresses;
+        let link = || std::fs::symlink_metadata(format!("/proc/{}/map_files/{start:x}-{end:x}", self.thread));
+        mapping.is_shared && !link().is_ok_and(|link| link.mode() & libc::S_IWUSR == 0)
     }
 
     /// The buffers of a call.
@@ -296,7 +275,7 @@ impl CallerMemory {
             (bytes.start.checked_sub(offset.unwrap_or(position))?, bytes.end - bytes.start);
         let path = format!("/proc/{thread}/fd/{descriptor}");
         let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-        let device = format!("{:02x}:{:02x}", file.stx_dev_major, file.stx_dev_minor);
+        let device = DeviceNumber(file.stx_dev_major, file.stx_dev_minor);
         let mut filled = Vec::new();
         for [address, length] in self.parts(buffer).ok()? {
             let (start, used) =
@@ -306,8 +285,8 @@ impl CallerMemory {
         }
         let mut found = MappedBuffer { parts: Vec::new(), is_present: true };
         self.any_mapping(|line| {
-            let Some((mapping, inode)) = mapping_in(line, &device) else { return false };
-            let Some(offset) = offset_in(line) else { return false };
+            let shared = MappedFile::in_line(line).filter(|it| it.is_shared && it.device == device);
+            let Some(MappedFile { addresses: mapping, offset, inode, .. }) = shared else { return false };
             for part in &filled {
                 let common = part.start.max(mapping.start)..part.end.min(mapping.end);
                 if !common.is_empty() {
@@ -371,19 +350,28 @@ impl CallerMemory {
     }
 }
 
-/// The addresses and the inode, if a line of `/proc/PID/maps` is about a shared mapping of a file on `device`.
-fn mapping_in(line: &str, device: &str) -> Option<(Range<u64>, u64)> {
-    let [addresses, rights, _, its_device, inode] = Vec::from_iter(line.split(' ').take(5))[..] else {
-        return None;
-    };
-    let (start, end) = addresses.split_once('-').filter(|_| rights.ends_with('s') && its_device == device)?;
-    let address = |text| u64::from_str_radix(text, 16).ok();
-    Some((address(start)?..address(end)?, inode.parse().ok()?))
+/// A line of `/proc/PID/maps` that is about a file.
+pub struct MappedFile {
+    addresses: Range<u64>,
+    is_shared: bool,
+    offset: u64,
+    pub device: DeviceNumber,
+    pub inode: u64,
 }
 
-/// Where in its file the mapping on a line of `/proc/PID/maps` begins.
-fn offset_in(line: &str) -> Option<u64> {
-    u64::from_str_radix(line.split(' ').nth(2)?, 16).ok()
+impl MappedFile {
+    fn in_line(line: &str) -> Option<Self> {
+        let (mut words, hex) = (line.split(' '), |text| u64::from_str_radix(text, 16).ok());
+        let ((start, end), rights, offset) = (words.next()?.split_once('-')?, words.next()?, words.next()?);
+        let (major, minor) = words.next()?.split_once(':')?;
+        Some(Self {
+            inode: words.next()?.parse().ok().filter(|&inode| inode != 0)?,
+            addresses: hex(start)?..hex(end)?,
+            is_shared: rights.ends_with('s'),
+            offset: hex(offset)?,
+            device: DeviceNumber(hex(major)? as u32, hex(minor)? as u32),
+        })
+    }
 }
 
 fn is_aio_ring(line: &str) -> bool {

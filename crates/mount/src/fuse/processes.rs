@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use catena_types::Moment;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, RawDir, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, RawDir, Statx, StatxFlags, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use zerocopy::IntoBytes;
@@ -110,8 +110,9 @@ pub fn mappable_files(thread: u32, budget: &Budget) -> io::Result<HashSet<u64>> 
     // A file that is mapped and closed meanwhile shows in one of the two, in this order.
     let mut files =
         HashSet::from_iter(descriptors_of(thread, budget)?.into_iter().filter(is_writable).map(|it| it.1));
-    CallerMemory::new(thread).can_store_to_file(&[own_mount::number()?], budget, |_, inode| {
-        files.insert(inode);
+    let (ours, memory) = (own_mount::number()?, CallerMemory::new(thread));
+    memory.maps_file(budget, |it| {
+        files.extend((it.device == ours && memory.can_store_to(it)).then_some(it.inode));
         false
     })?;
     Ok(files)
@@ -130,6 +131,15 @@ fn descriptors_of(thread: u32, budget: &Budget) -> io::Result<Vec<(u32, u64)>> {
 
 /// The same for the mount on `device`.
 pub fn descriptors_on(thread: u32, device: DeviceNumber, budget: &Budget) -> io::Result<Vec<(u32, u64)>> {
+    open_files(thread, budget, |descriptor, file| Some((descriptor, inode_on(device, file)?)))
+}
+
+/// Offers each of the thread's descriptors, with what the kernel remembers of its file.
+pub fn open_files<T>(
+    thread: u32,
+    budget: &Budget,
+    pick: impl Fn(u32, &Statx) -> Option<T>,
+) -> io::Result<Vec<T>> {
     let directory = super::open_proc(thread, "fd")?;
     // Since Linux 6.2 this is the number of descriptors, so a look that cannot end does not begin.
     let paid = directory.metadata()?.len() as usize;
@@ -144,18 +154,24 @@ pub fn descriptors_on(thread: u32, device: DeviceNumber, budget: &Budget) -> io:
         count += 1;
         // A budget that has been cancelled fails this too.
         budget.spend(if count > paid { DESCRIPTOR_BYTES } else { 1 })?;
-        let inode = inode_at(&format!("/proc/{thread}/fd/{descriptor}"), device)?;
-        found.extend(inode.map(|inode| (descriptor, inode)));
+        let file = file_at(&format!("/proc/{thread}/fd/{descriptor}"))?;
+        found.extend(file.and_then(|file| pick(descriptor, &file)));
     }
     Ok(found)
 }
 
 /// `None` for a descriptor that has been closed, or is on another file system. Sends no request.
 pub fn inode_at(link: &str, ours: DeviceNumber) -> io::Result<Option<u64>> {
+    Ok(file_at(link)?.and_then(|file| inode_on(ours, &file)))
+}
+
+fn inode_on(device: DeviceNumber, file: &Statx) -> Option<u64> {
+    (DeviceNumber(file.stx_dev_major, file.stx_dev_minor) == device).then_some(file.stx_ino)
+}
+
+fn file_at(link: &str) -> io::Result<Option<Statx>> {
     match statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()) {
-        Ok(file) => {
-            Ok((DeviceNumber(file.stx_dev_major, file.stx_dev_minor) == ours).then_some(file.stx_ino))
-        }
+        Ok(file) => Ok(Some(file)),
         Err(errno @ (Errno::ACCESS | Errno::PERM | Errno::NOMEM)) => Err(errno.into()),
         Err(_) => Ok(None),
     }

@@ -16,10 +16,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::{POLL_INTERVAL, THREADS, overlays};
+use super::overlays::{self, Overlays};
+use super::{POLL_INTERVAL, THREADS};
 use crate::fuse::budgets::{Budget, Budgets, is_over_budget};
 use crate::fuse::caller::is_runnable;
-use crate::fuse::caller_memory::CallerMemory;
+use crate::fuse::caller_memory::{CallerMemory, MappedFile};
 use crate::fuse::own_calls::this_thread;
 use crate::fuse::thread_state::is_shortage;
 use crate::fuse::{DeviceNumber, open_proc, priority, processes};
@@ -67,8 +68,8 @@ pub struct Search {
 struct Shared {
     device: DeviceNumber,
     users: Users,
-    /// The [overlays] above the mount that some process can see.
-    overlays: Mutex<Vec<DeviceNumber>>,
+    /// The [overlays] that some process can see.
+    overlays: Mutex<Arc<Overlays>>,
     quick_budgets: Budgets,
     /// It has no limit until the search is dropped.
     whole_budget: Budget,
@@ -178,15 +179,12 @@ impl Drop for Search {
 }
 
 impl Shared {
-    /// Records the process's overlays above the mount. Returns whether it can see the mount, or one of those.
+    /// Records the process's overlays. Returns whether it can see the mount, or one that is likely to be above it.
     fn read_mounts_of(&self, process: u32, own_points: &[String]) -> bool {
         let mounts = mounts_of(process);
         let its_points = overlays::mount_points(&mounts, self.device);
-        let found = overlays::above(&mounts, &its_points, own_points);
-        let known = &mut *self.overlays.lock();
-        known.retain(|overlay| !found.contains(overlay));
-        known.extend(&found);
-        !(its_points.is_empty() && found.is_empty())
+        let has_likely = Arc::make_mut(&mut self.overlays.lock()).add(&mounts, &its_points, own_points);
+        has_likely || !its_points.is_empty()
     }
 
     fn look_at_all(&self, look: Look) {
@@ -238,11 +236,16 @@ impl Shared {
             Users::Readers(all) | Users::Holders(all) | Users::AllMappers(all) => all.contains(&inode),
             Users::Writers(wanted) => inode == *wanted,
         };
-        let devices = [&[self.device], &self.overlays.lock()[..]].concat();
-        let is_mapped = |device, inode| device != self.device || is_wanted(inode);
-        let open = processes::descriptors_on(thread, self.device, budget);
-        let (has_open, memory) =
-            (open.map(|it| it.into_iter().any(|it| is_wanted(it.1))), CallerMemory::new(thread));
+        let overlays = self.overlays.lock().clone();
+        let counts = |device, inode| match device == self.device {
+            true => is_wanted(inode),
+            false => overlays.may_show(device, inode, is_wanted),
+        };
+        let is_mapped = |it: &MappedFile| counts(it.device, it.inode);
+        let open = processes::open_files(thread, budget, |_, it| {
+            counts(overlays.device_of(it), it.stx_ino).then_some(())
+        });
+        let (has_open, memory) = (open.map(|found| !found.is_empty()), CallerMemory::new(thread));
         match (&self.users, has_open) {
             (Users::Holders(_), has_open) => has_open,
             // A process with too many descriptors may still be found by its mappings.
@@ -252,12 +255,13 @@ impl Shared {
                     // Unlike `maps` since Linux 6.17, this file waits for an `mmap` that is under way.
                     _ = open_proc(thread, "cmdline")?.read(&mut [0])?;
                 }
-                memory.can_store_to_file(&devices, budget, is_mapped)
+                memory.maps_file(budget, |it| is_mapped(it) && memory.can_store_to(it))
             }
             (_, Ok(true)) => Ok(true),
-            (Users::Readers(_), has_open) => Ok(memory.maps_file(&devices, budget, is_mapped)? || has_open?),
+            (Users::Readers(_), has_open) => Ok(memory.maps_file(budget, is_mapped)? || has_open?),
             (Users::AllMappers(inodes), has_open) => {
-                Ok(memory.maps_file(&devices, budget, |_, _| true)? || !inodes.is_empty() && has_open?)
+                let is_any = |it: &MappedFile| it.device == self.device || is_mapped(it);
+                Ok(memory.maps_file(budget, is_any)? || !inodes.is_empty() && has_open?)
             }
         }
     }
