@@ -6,12 +6,14 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import HUNG, PAGE, AsyncIo, Lab, Mapping, expect, in_thread, known_issue, wait_until, write_file
+from harness import HUNG, PAGE, AsyncIo, Lab, Mapping, expect, in_thread, wait_until, write_file
 from harness.reads import remembered_size
 from harness.workers import Worker
 
 # A predecessor's lease, with time for its supervisor to act.
 WATCHED_SECONDS = 12
+# Sizes are inflated 8.5 s after the last renewal. This allows for one that was late.
+MIN_SECONDS_TO_INFLATION = 4
 
 
 def upgrade_with_many_open_files(lab: Lab) -> list[int]:
@@ -38,7 +40,6 @@ def test_a_successor_that_is_slow_to_visit_its_files_is_not_taken_for_dead(lab: 
     expect("is not running" not in lab.log("mount-0"), "the supervisor takes its serving process for dead")
 
 
-@known_issue("slow-join-inflates-a-successors-sizes", sometimes=True)
 def test_a_successor_that_is_slow_to_join_inflates_no_size(lab: Lab) -> None:
     shards = upgrade_with_many_open_files(lab)
     throttle_meta(lab)
@@ -46,6 +47,18 @@ def test_a_successor_that_is_slow_to_join_inflates_no_size(lab: Lab) -> None:
     while time.monotonic() < end:
         expect(not any(map(remembered_size, shards[::100])), "the sizes of a healthy host are inflated")
         time.sleep(0.05)
+
+
+def test_a_successor_that_cannot_join_inflates_no_size_while_the_old_lease_lasts(lab: Lab) -> None:
+    lab.up(mounts=1)
+    write_file(lab.path(0, "log"), b"record")
+    log = os.open(lab.path(0, "log"), os.O_RDWR | os.O_APPEND)
+    cut_at = time.monotonic()
+    lab.do("cut", "mount-0")
+    lab.each("crash", "mount-0")
+    wait_until(lambda: remembered_size(log) != len(b"record"), "the size is inflated")
+    took = time.monotonic() - cut_at
+    expect(took > MIN_SECONDS_TO_INFLATION, f"the size is inflated {took:.1f} s into a lease of 10 s")
 
 
 def sleeps_of_drops(lab: Lab) -> dict[str, int]:

@@ -250,6 +250,11 @@ impl Client {
             .is_some_and(|inode| inode.session.is_running_out() && inode.state.lock().following.handles > 0)
     }
 
+    /// For a successor. Writers wait for its host until `moment` even if it has not joined, because its predecessor's leases last.
+    pub fn inherit_followed_until(&self, moment: Moment) {
+        self.core.sessions.all().iter().for_each(|session| session.allow_join_until(moment));
+    }
+
     /// All such files.
     pub fn files_that_may_miss_sizes(&self) -> BTreeSet<InodeId> {
         let mut files = BTreeSet::new();

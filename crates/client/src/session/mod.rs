@@ -55,7 +55,8 @@ pub(crate) struct Session {
     /// When the lease ends, in nanoseconds of [`Moment`]. After a join it is raised only once every lost lease has been
     /// dropped.
     valid_until: AtomicU64,
-    created: Moment,
+    /// Until then it does not count as running out for not having joined. In the same unit.
+    join_due_at: AtomicU64,
     /// The last `valid_until` that [`Session::take_expiry`] has returned true for.
     expired_at: AtomicU64,
     /// When the session last found its leader, in nanoseconds of [`Moment`]. Leases may have ended before that.
@@ -121,7 +122,7 @@ impl Session {
             link: watch::Sender::new(Link::Searching),
             has_table: AtomicBool::new(false),
             valid_until: AtomicU64::new(0),
-            created: Moment::now(),
+            join_due_at: AtomicU64::new((Moment::now() + PAGE_DROP_MARGIN).0.as_nanos() as u64),
             expired_at: AtomicU64::new(0),
             linked_at: AtomicU64::new(0),
             restored_at: AtomicU64::new(0),
@@ -159,7 +160,13 @@ impl Session {
 
     /// Whether the lease is about to end, or has ended. A new session is given a moment to join.
     pub fn is_running_out(&self) -> bool {
-        !self.allows_pages() && Moment::now() > self.created + PAGE_DROP_MARGIN
+        !self.allows_pages()
+            && Moment::now().0 > Duration::from_nanos(self.join_due_at.load(Ordering::Relaxed))
+    }
+
+    /// Gives a new session longer for that.
+    pub fn allow_join_until(&self, moment: Moment) {
+        self.join_due_at.fetch_max(moment.0.as_nanos() as u64, Ordering::Relaxed);
     }
 
     /// Whether [`Self::pages_valid_until`] has passed since this last returned true.

@@ -173,7 +173,8 @@ impl FollowedNodes {
             && now > load_moment(&header.reported) + MAX_SILENCE
     }
 
-    fn deadline(&self) -> Option<Moment> {
+    /// When the supervisor inflates the sizes, unless a serving process puts that off.
+    pub fn deadline(&self) -> Option<Moment> {
         Some(load_moment(&self.header().deadline)).filter(|&deadline| deadline != Moment::ZERO)
     }
 }

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catena_client::{Handle, InodeId, SizeNotice, in_parallel};
+use catena_types::Moment;
 use rustix::io::Result;
 
-use super::inflation::INFLATE_INTERVAL;
+use super::inflation::{INFLATE_INTERVAL, SUPERVISORS_DELAY};
 use super::{BRIEF_WAIT, Fetch, POLL_INTERVAL, Sizes};
 use crate::adapter::ToErrno;
 use crate::fuse::caller;
@@ -43,6 +44,9 @@ pub fn must_follow(thread: u32, flags: i32) -> bool {
 
 impl Sizes {
     pub(super) fn start_following(self: &Arc<Self>) -> std::io::Result<()> {
+        if let Some(Moment(deadline)) = self.files.followed.deadline() {
+            self.client.inherit_followed_until(Moment(deadline.saturating_sub(SUPERVISORS_DELAY)));
+        }
         let told = Arc::downgrade(self);
         self.client.on_new_size(move |inode, notice| {
             told.upgrade().inspect(|sizes| sizes.answer_notice(inode, notice));

@@ -35,7 +35,7 @@ pub(super) const INFLATE_INTERVAL: Duration = Duration::from_millis(100);
 /// After this many rounds, the inode lock is taken to belong to a call that waits for the cluster.
 const ROUNDS_FOR_LOCK: u32 = 5;
 /// The supervisor inflates the sizes if this process has not come round to them this long after it should have.
-const SUPERVISORS_DELAY: Duration = Duration::from_millis(500);
+pub(super) const SUPERVISORS_DELAY: Duration = Duration::from_millis(500);
 /// About a second. An update can be waiting for a page whose read waits for the call that wants the barrier.
 const MAX_WAITS_FOR_BARRIER: u32 = 100;
 /// Each lock takes one of the threads that serve requests.
