@@ -1,13 +1,16 @@
 # `FIONREAD` gives zero or less on a host that is cut off
 
-**Status:** open. **Kind:** wrong answer. **Area:** the kernel's cache.
+**Status:** fixed. **Kind:** wrong answer. **Area:** the kernel's cache.
 
 **How it showed.** A file of 1,000 bytes did not change. From 7.5 s into a partition, `FIONREAD` gave 0 at position 0, and -10 at position 10.
 
 **Found by.** An outside test of the mount.
 
-**Cause.** By reading: the kernel answers with the low 32 bits of the inflated size, 2^62 (`mount/src/kernel/file.rs`), minus the position.
+**Cause.** The kernel answers with the low 32 bits of the inflated size, 2^62 (`mount/src/kernel/file.rs`), minus the position.
 
-**Fix.** None has been built. Inflate to 2^62 plus the last known size, so that the low bits stay right.
+**Fix.** A size is inflated to 2^62 plus its own low 32 bits.
 
-**Test.** `test_fionread_counts_an_unchanged_files_bytes_on_a_host_that_is_cut_off` in `testing/regressions/test_side_effects_of_stalls.py` is expected to fail.
+**The kernel's limit.** `FIONREAD` misses what other hosts do to the size while this one is cut off. Linux answers it for a regular file from `i_size`, takes no lock and calls no file system (`do_vfs_ioctl` in `fs/ioctl.c`).
+So the mount can neither delay nor fail it, and cannot know the new size. The test gets an answer while both of the mount's processes are frozen.
+
+**Test.** `test_fionread_counts_an_unchanged_files_bytes_on_a_host_that_is_cut_off` in `testing/regressions/test_lowered_sizes.py`.

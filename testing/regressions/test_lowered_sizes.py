@@ -8,8 +8,9 @@ import signal
 import struct
 import termios
 
-from harness import KIB, MIB, Lab, attempt, eventually, expect, in_process, write_file
-from harness.starving import inode_lock_held
+from harness import KIB, MIB, Lab, attempt, eventually, expect, freeze, in_process, wait_until, write_file
+from harness.reads import remembered_size
+from harness.starving import inode_lock_held, threads_stopped
 
 RECORD = bytes(600 * KIB)
 
@@ -47,6 +48,41 @@ def test_fionread_counts_truncated_bytes_only_while_a_program_keeps_the_inode_lo
         os.truncate(there, 10)
         assert unread_bytes(file) == 1000
     expect(eventually(lambda: unread_bytes(file) == 10), "the size is not lowered once the lock is free")
+
+
+def test_fionread_counts_an_unchanged_files_bytes_on_a_host_that_is_cut_off(lab: Lab) -> None:
+    """Growth meanwhile is a kernel limit: `FIONREAD` is answered while nothing of the mount runs."""
+    lab.up()
+    here, there = lab.paths("data")
+    write_file(here, bytes(1000))
+    os.read(file := os.open(here, os.O_RDONLY), 10)
+    lab.do("cut", "mount-0")
+    wait_until(lambda: remembered_size(file) != 1000, "the size is inflated")
+    expect(unread_bytes(file) == 990, f"FIONREAD gives {unread_bytes(file)} for 990 bytes")
+    write_file(there, bytes(500), 1000)
+    freeze(lab.supervisor("mount-0"), lab.pid("mount-0"))
+    assert attempt(unread_bytes, file) == 990
+    os.kill(lab.supervisor("mount-0"), signal.SIGCONT)
+    lab.signal(signal.SIGCONT, "mount-0")
+    lab.do("heal", "mount-0")
+    expect(eventually(lambda: unread_bytes(file) == 1490), "FIONREAD misses the growth once the host is back")
+
+
+def test_fionread_follows_a_truncate_that_a_frozen_host_has_missed(lab: Lab) -> None:
+    """The host rejoins before either of its processes has got round to inflating the size."""
+    lab.up()
+    here, there = lab.paths("log")
+    write_file(there, bytes(30))
+    file = os.open(here, os.O_RDONLY)
+    freeze(lab.supervisor("mount-0"))
+    with threads_stopped(lab.pid("mount-0"), "inflate-sizes"):
+        lab.signal(signal.SIGSTOP, "mount-0")
+        write_file(there, bytes(32), 30)
+        os.truncate(there, 5)
+        lab.signal(signal.SIGCONT, "mount-0")
+        expect(
+            eventually(lambda: unread_bytes(file) == 5), f"FIONREAD gives {unread_bytes(file)} for 5 bytes"
+        )
 
 
 def test_a_limit_that_is_set_after_a_write_only_open_goes_by_the_old_size(lab: Lab) -> None:

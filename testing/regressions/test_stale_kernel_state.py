@@ -10,7 +10,6 @@ import random
 import signal
 import threading
 import time
-from pathlib import Path
 
 import pytest
 from harness import (
@@ -34,11 +33,10 @@ from harness import (
     write_file,
 )
 from harness.reads import remembered_size
-from harness.starving import inode_lock_held
+from harness.starving import inode_lock_held, threads_stopped
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x4000, 4
 RWF_NOAPPEND = 0x20
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
 APPEND = os.O_WRONLY | os.O_APPEND
 
 
@@ -943,18 +941,10 @@ def test_a_lock_is_free_after_its_last_close_although_the_mount_is_slow_to_hear_
     os.close(holder)
     time.sleep(1.1)
     # The threads that receive requests get no core either.
-    threads = Path(f"/proc/{lab.pid('mount-0')}/task").iterdir()
-    receivers = [int(it.name) for it in threads if attempt((it / "comm").read_text) == "fuse\n"]
-    receivers = [thread for thread in receivers if libc.ptrace(PTRACE_SEIZE, thread, None, None) == 0]
-    assert receivers
-    for thread in receivers:
-        libc.ptrace(PTRACE_INTERRUPT, thread, None, None)
-        os.waitpid(thread, WAIT_FOR_THREADS)
-    mapping.unmap()
-    began, asking = time.monotonic(), in_thread(is_refused, other)
-    asking.has_ended(0.5)
-    for thread in receivers:
-        libc.ptrace(PTRACE_DETACH, thread, None, None)
+    with threads_stopped(lab.pid("mount-0"), "fuse"):
+        mapping.unmap()
+        began, asking = time.monotonic(), in_thread(is_refused, other)
+        asking.has_ended(0.5)
     # Meta takes a holder that does not answer for 2 s to be frozen.
     expect(not asking.result() or time.monotonic() - began >= 2, "a free lock was refused")
 

@@ -35,7 +35,7 @@ pub struct SizeNotice<'notice> {
     /// A size that needs no fetch. It is given only until this client hears a later one, which may be smaller. So ask at the last moment.
     pub published_size: &'notice dyn Fn() -> Option<u64>,
     /// Otherwise the follower must fetch the size, or only the published size if this gives one. That size is of buffered writes, which a fetch would wait for.
-    /// It is given only until this client truncates the file, so ask at the last moment.
+    /// It is given only until this client truncates the file or rejoins, so ask at the last moment.
     pub buffered_size: &'notice dyn Fn() -> Option<u64>,
     /// Meta knows that the file has been shortened since the follower last had to fetch the size.
     pub was_cut: bool,
@@ -372,10 +372,12 @@ impl Core {
         was_cut: bool,
     ) {
         let follows = || inode.state.lock().following.handles > 0;
+        // Once the session has rejoined, a truncate may have come since without a notice.
+        let is_recent = || query >= inode.session.floor();
         while follows() && inode.session.check_alive().is_ok() {
             if let Some(raise_size) = self.raise_size.get() {
                 let buffered_size =
-                    &|| buffered_size.filter(|_| inode.state.lock().following.resized < query);
+                    &|| buffered_size.filter(|_| is_recent() && inode.state.lock().following.resized < query);
                 let published_size =
                     &|| published_size.filter(|_| inode.state.lock().following.described < query);
                 raise_size(inode.id, SizeNotice { published_size, buffered_size, was_cut });

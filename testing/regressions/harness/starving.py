@@ -1,4 +1,4 @@
-"""Imitates a thread that has had its answer from a mount, and has had no core since."""
+"""Imitates threads that get no core: a caller that has had its answer from a mount, or the mount's own."""
 
 import contextlib
 import os
@@ -14,6 +14,22 @@ from .files import PAGE, Mapping, checked, libc, write_file
 from .lab import Lab
 
 NO_ACCESS = 0
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
+
+
+@contextlib.contextmanager
+def threads_stopped(pid: int, name: str) -> Iterator[None]:
+    """Stops the process's threads of this name."""
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    threads = [int(it.name) for it in tasks if attempt((it / "comm").read_text) == f"{name}\n"]
+    threads = [thread for thread in threads if libc.ptrace(PTRACE_SEIZE, thread, None, None) == 0]
+    assert threads
+    for thread in threads:
+        libc.ptrace(PTRACE_INTERRUPT, thread, None, None)
+        os.waitpid(thread, WAIT_FOR_THREADS)
+    yield
+    for thread in threads:
+        libc.ptrace(PTRACE_DETACH, thread, None, None)
 
 
 @contextlib.contextmanager

@@ -11,8 +11,17 @@ use super::records::{FAILED_WRITE, FILE, Records, Saved};
 use super::refusals::Refusals;
 use super::sizes::{Caller, RememberedSize, Update};
 
-/// The remembered size of a file whose growth this host may miss. No read ends at it.
+/// The least remembered size of a file whose growth this host may miss. No read ends at it.
 pub const INFLATED_SIZE: u64 = 1 << 62;
+
+/// What `size` is inflated to. It keeps the low 32 bits, from which the kernel answers `FIONREAD` without a request.
+pub fn inflated(size: u64) -> u64 {
+    INFLATED_SIZE + u64::from(size as u32)
+}
+
+pub fn is_inflation(size: u64) -> bool {
+    inflated(size) == size
+}
 
 /// What the kernel has cached for one FUSE node.
 #[derive(Default)]

@@ -5,7 +5,6 @@
 
 use std::collections::HashSet;
 
-use super::file::INFLATED_SIZE;
 use super::sizes::{Caller, Holder, RememberedSize, Shown, Step, Wanted};
 
 const FIRST_SIZE: u64 = 4;
@@ -123,7 +122,7 @@ impl World {
         raise.step += 1;
         match raise.step {
             1 => raise.epoch = self.mount.epoch(),
-            2 => raise.size = if kind == Kind::Inflation { INFLATED_SIZE } else { self.true_size },
+            2 => raise.size = if kind == Kind::Inflation { self.mount.inflated() } else { self.true_size },
             3 => match self.mount.pursue(Wanted {
                 size,
                 epoch,

@@ -14,7 +14,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::file::INFLATED_SIZE;
+use super::file::{INFLATED_SIZE, inflated, is_inflation};
 
 /// Beyond this many, the two oldest passed ranges are merged.
 const MAX_PASSED: usize = 256;
@@ -202,6 +202,11 @@ impl RememberedSize {
         self.high.max(self.raise.map_or(0, |raise| raise.size))
     }
 
+    /// The size to inflate to. A successor knows only an upper bound at first.
+    pub fn inflated(&self) -> u64 {
+        inflated(if self.low == 0 { self.high } else { self.low })
+    }
+
     pub fn highest(&self) -> u64 {
         self.highest
     }
@@ -315,10 +320,10 @@ impl RememberedSize {
         if wanted.epoch != self.epoch {
             return Step::FetchAgain;
         }
-        if size == INFLATED_SIZE && self.seeker.is_some_and(|seeker| !seeker.is_answered) {
+        if is_inflation(size) && self.seeker.is_some_and(|seeker| !seeker.is_answered) {
             return Step::Wait;
         }
-        if let Some(Seeker { request, thread, .. }) = self.seeker.take_if(|_| size == INFLATED_SIZE) {
+        if let Some(Seeker { request, thread, .. }) = self.seeker.take_if(|_| is_inflation(size)) {
             self.update = Update::Answered { request, caller: Caller::Thread(thread) };
         }
         if let Update::Resizing { promised } = &mut self.update
@@ -332,7 +337,7 @@ impl RememberedSize {
             Update::Resizing { .. } if !wanted.is_urgent => Step::Wait,
             Update::Answered { request, .. } => Step::AwaitUpdate { request },
             _ if wanted.prefers_lock && self.holder.is_none() && size > self.low => Step::TryLock,
-            _ if !self.is_exact() && wanted.measured.is_none() && size != INFLATED_SIZE => Step::Measure,
+            _ if !self.is_exact() && wanted.measured.is_none() && !is_inflation(size) => Step::Measure,
             _ => {
                 self.raise = Some(Raise {
                     size,
@@ -510,6 +515,13 @@ impl RememberedSize {
             self.verified = self.verified.min(size);
         }
         Some(self.low)
+    }
+
+    /// This host may have missed a truncate, so no size that has been fetched may still be raised to. Returns the largest size that
+    /// the kernel can have until the next fetch or write.
+    pub fn distrust_fetches(&mut self) -> u64 {
+        self.epoch += 1;
+        self.high_once_raised()
     }
 
     /// The kernel may not have applied the last answer.

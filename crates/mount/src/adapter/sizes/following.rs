@@ -141,18 +141,28 @@ impl Sizes {
     /// Returns whether the file has caught up.
     fn resume_file(self: &Arc<Self>, inode: InodeId, was_behind: bool) -> bool {
         let has_resumed = self.client.resume_following(inode).is_ok_and(|has_resumed| has_resumed);
-        if (has_resumed || was_behind) && self.raise_all(inode, &|| self.size_if_heard(inode)).is_err() {
-            // A writer is silent. What it has not published may be lost, and a read must wait to find out.
-            self.inflate(inode);
-            return false;
-        }
-        for node in self.files.nodes().all(inode) {
-            if self.may_be_inflated(node) {
-                // The next round tries again.
-                let _ = self.try_to_lower(node, BRIEF_WAIT, &|| self.size_if_heard(inode));
+        let (nodes, fetched) = (self.files.nodes().all(inode), Cell::new(u64::MAX));
+        let fetch = || self.size_if_heard(inode).inspect(|&size| fetched.set(size));
+        let mut remembered = None;
+        if has_resumed || was_behind {
+            let distrust = |&node| self.change(node, RememberedSize::distrust_fetches);
+            remembered = nodes.iter().filter_map(distrust).max();
+            if self.raise_all(inode, &fetch).is_err() {
+                // A writer is silent. What it has not published may be lost, and a read must wait to find out.
+                self.inflate(inode);
+                return false;
             }
         }
-        true
+        let (was_cut, mut has_caught_up) = (Some(fetched.get()) < remembered, true);
+        for node in nodes {
+            // If a lowering fails, the next round tries again.
+            if self.may_be_inflated(node) {
+                let _ = self.try_to_lower(node, BRIEF_WAIT, &fetch);
+            } else if was_cut {
+                has_caught_up &= self.try_to_lower(node, BRIEF_WAIT, &fetch) == Ok(true);
+            }
+        }
+        has_caught_up
     }
 
     /// For a size that no program has asked for, and that therefore must not cost a silent writer its unsynced writes.

@@ -64,7 +64,7 @@ impl Sizes {
     /// just after the inode lock had been given up.
     fn inflate_while(self: &Arc<Self>, node: u64, is_needed: impl Fn() -> bool) {
         loop {
-            let inflated = (INFLATED_SIZE, self.look(node, RememberedSize::epoch));
+            let inflated = self.look(node, |it| (it.inflated(), it.epoch()));
             // This fails only if the kernel does not have the node.
             if !is_needed() || self.try_to_raise(node, inflated, true, Duration::ZERO) != Ok(Step::FetchAgain)
             {

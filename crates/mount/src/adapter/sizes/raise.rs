@@ -12,7 +12,7 @@ use rustix::io::{Errno, Result};
 use super::{BRIEF_WAIT, Fetch, Sizes, pause};
 use crate::adapter::ToErrno;
 use crate::fuse::own_calls::remembered_size;
-use crate::kernel::file::INFLATED_SIZE;
+use crate::kernel::file::is_inflation;
 use crate::kernel::sizes::{RememberedSize, Step, Wanted};
 
 /// How often a notification that has not returned is checked.
@@ -136,7 +136,7 @@ impl Sizes {
 
     /// The kernel sets the size, and then waits for the last page, whose read may be waiting for this raise.
     fn notify(&self, node: u64, size: u64) -> Result<()> {
-        if size == INFLATED_SIZE {
+        if is_inflation(size) {
             return self.device.raise_size(node, size);
         }
         let (device, (finish, finished)) = (self.device.clone(), sync_channel(1));
