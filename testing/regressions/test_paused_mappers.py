@@ -6,6 +6,7 @@ import errno
 import os
 import signal
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -23,6 +24,7 @@ from harness import (
     checked,
     eventually,
     expect,
+    freeze,
     in_process,
     in_thread,
     libc,
@@ -279,6 +281,41 @@ def test_no_pause_outlives_the_process_that_began_it(lab: Lab, is_debugged: bool
     expect(is_paused(mapper.pid), "the process is not paused")
     os.kill(supervisor, signal.SIGKILL)
     expect(eventually(lambda: not is_paused(mapper.pid)), "the pause outlives the supervisor")
+
+
+@pytest.mark.parametrize("is_suspended_first", [True, False])
+def test_a_suspended_job_stays_suspended_through_two_pauses(lab: Lab, is_suspended_first: bool) -> None:
+    """Only the first pause can trace it. A second mount's stands for that of a woken serving process."""
+
+    def prepare() -> Callable[[], None]:
+        for host in 0, 1:
+            Mapping(os.open(lab.path(host, f"array-{host}"), os.O_RDWR), PAGE).store(0, b"x")
+        return lambda: None
+
+    def count_in_log(host: int, words: str) -> int:
+        return lab.log(f"mount-{host}").count(words)
+
+    skip_before_linux_6_16()
+    lab.up()
+    for host in 0, 1:
+        write_file(lab.path(host, f"array-{host}"), OLD)
+    job = Worker(prepare)
+    if is_suspended_first:
+        freeze(job.pid)
+    lab.signal(signal.SIGSTOP, "mount-0", "mount-1")
+    wait_until(
+        lambda: all(count_in_log(it, f"process {job.pid} is paused") for it in (0, 1)), "both pause it"
+    )
+    time.sleep(1)  # For the second to find that it cannot trace the job.
+    if not is_suspended_first:
+        os.kill(job.pid, signal.SIGSTOP)
+    lab.signal(signal.SIGCONT, "mount-0", "mount-1")
+    wait_until(
+        lambda: all(count_in_log(it, "a pause of processes has ended") for it in (0, 1)), "the pauses end"
+    )
+    expect(job.ask(seconds=2) is HUNG, "the suspended job runs")
+    os.kill(job.pid, signal.SIGCONT)
+    expect(job.answer() is None, "the job cannot be resumed")
 
 
 def test_a_paused_process_can_be_killed(lab: Lab) -> None:

@@ -5,6 +5,8 @@
 //!
 //! A process that cannot be traced gets `SIGSTOP`: it has a debugger, is in such an `execve`, or no thread can be started. The
 //! kernel then sends `SIGCONT` when a pipe of this process is closed. So neither kind of hold outlives this process.
+//!
+//! A process that somebody else has suspended, before the hold or during it, gets no `SIGCONT`.
 
 use std::collections::{BTreeMap, HashSet};
 use std::io::{self, PipeReader, PipeWriter};
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 
 use super::search::threads_of;
 use super::{POLL_INTERVAL, THREADS, WATCH_INTERVAL};
-use crate::fuse::caller::{is_own_thread, is_runnable};
+use crate::fuse::caller::{is_own_thread, is_runnable, stat_fields};
 use crate::fuse::own_calls::this_thread;
 use crate::fuse::processes::{is_exiting, status_field};
 
@@ -30,6 +32,8 @@ const MAX_WAIT_FOR_STOP: Duration = Duration::from_millis(100);
 const MAX_REFUSALS: u32 = 20;
 /// The `libc` crate lacks this command of `fcntl`.
 const F_SETSIG: i32 = 10;
+/// In `/proc/PID/stat`, counted from the state.
+const EXIT_CODE_FIELD: usize = 49;
 
 /// By process. A thread has only one tracer, so pauses that overlap share the hold.
 static HOLDS: Mutex<BTreeMap<u32, Weak<Hold>>> = Mutex::new(BTreeMap::new());
@@ -56,7 +60,8 @@ struct Tracing {
 
 /// The kernel sends a process `SIGCONT` when either end of this pipe is closed.
 struct Resumer {
-    _ends: (PipeReader, PipeWriter),
+    process: u32,
+    ends: (PipeReader, PipeWriter),
     armed_at: Instant,
 }
 
@@ -93,7 +98,6 @@ impl Hold {
             return tracing.is_complete;
         }
         drop(tracing);
-        // A process that somebody else has stopped must not get `SIGCONT`.
         state.is_none_or(|state| state == 'T') || self.stop()
     }
 
@@ -101,6 +105,9 @@ impl Hold {
     fn stop(&self) -> bool {
         let (process, resumer) = (self.process, &mut *self.resumer.lock());
         if resumer.is_none() {
+            if threads_of(process).into_iter().any(is_suspended) {
+                return true;
+            }
             let Ok(armed) = Resumer::of(process) else { return false };
             tracing::warn!("process {process} cannot be traced, so it gets SIGSTOP, and later SIGCONT");
             *resumer = Some(armed);
@@ -205,21 +212,59 @@ pub fn state_of(process: u32) -> Option<char> {
     status_field(process, "State:")?.chars().next()
 }
 
+/// Whether a signal has stopped the thread's whole process. Another pause's tracer turns the state `T` into `t`, but leaves the stop
+/// unread, so that `stat` still shows its cause.
+fn is_suspended(thread: u32) -> bool {
+    let is_by_signal =
+        |[code]: [u64; 1]| code >> 8 == libc::PTRACE_EVENT_STOP as u64 && code & 0xff != libc::SIGTRAP as u64;
+    // To get from `T` to `t` the thread needs a core, and its tracer waits for that.
+    let is_being_seized = || {
+        let tracer = status_field(thread, "TracerPid:").unwrap_or_default();
+        std::fs::read_to_string(format!("/proc/{tracer}/wchan")).is_ok_and(|it| it.contains("ptrace"))
+    };
+    if state_of(thread) == Some('R') && is_being_seized() {
+        return true;
+    }
+    match state_of(thread) {
+        // `stat` can wait for an `execve`, but not that of a process with a stopped thread.
+        Some('t') => stat_fields(thread, [EXIT_CODE_FIELD]).is_some_and(is_by_signal),
+        state => state == Some('T'),
+    }
+}
+
+/// Whether the process has been sent `SIGSTOP`, and has yet to act on it. A hold sends that signal only to single threads.
+fn awaits_suspension(process: u32) -> bool {
+    let pending = status_field(process, "ShdPnd:").and_then(|mask| u64::from_str_radix(&mask, 16).ok());
+    pending.is_some_and(|mask| mask & 1 << (libc::SIGSTOP - 1) != 0)
+}
+
 impl Resumer {
     fn of(process: u32) -> io::Result<Self> {
-        let ends = io::pipe()?;
+        let resumer = Self { process, ends: io::pipe()?, armed_at: Instant::now() };
         let settings =
             [(libc::F_SETOWN, process as i32), (F_SETSIG, libc::SIGCONT), (libc::F_SETFL, libc::O_ASYNC)];
-        // The end that is closed last gets the signal, and the order at this process's death is the kernel's.
-        for end in [ends.0.as_raw_fd(), ends.1.as_raw_fd()] {
-            for (command, value) in settings {
-                // SAFETY: each of these commands takes an integer.
-                if unsafe { libc::fcntl(end, command, value) } != 0 {
-                    return Err(io::Error::last_os_error());
-                }
+        settings.into_iter().try_for_each(|(command, value)| resumer.set(command, value))?;
+        Ok(resumer)
+    }
+
+    /// The end that is closed last gets the signal, and the order at this process's death is the kernel's.
+    fn set(&self, command: i32, value: i32) -> io::Result<()> {
+        for end in [self.ends.0.as_raw_fd(), self.ends.1.as_raw_fd()] {
+            // SAFETY: each of the commands that are given takes an integer.
+            if unsafe { libc::fcntl(end, command, value) } != 0 {
+                return Err(io::Error::last_os_error());
             }
         }
-        Ok(Self { _ends: ends, armed_at: Instant::now() })
+        Ok(())
+    }
+}
+
+impl Drop for Resumer {
+    /// `SIGCONT` would discard a waiting `SIGSTOP`, whose sender's own `SIGCONT` will end both stops.
+    fn drop(&mut self) {
+        if awaits_suspension(self.process) {
+            let _ = self.set(libc::F_SETFL, 0);
+        }
     }
 }
 
