@@ -9,7 +9,7 @@ from threading import Barrier
 from typing import Any
 
 import pytest
-from harness import Lab, attempt, expect, in_thread, libc, read_file, wait_until, write_file
+from harness import Lab, attempt, expect, in_thread, known_issue, libc, read_file, wait_until, write_file
 from harness.calls import Call
 from test_lost_locks import is_eio, partition
 from test_restores import back_up
@@ -200,6 +200,38 @@ def test_no_call_gives_estale_after_a_crash_in_a_partition(lab: Lab) -> None:
     os.chdir("draft")
     outcomes.append(in_thread(socket.socket(socket.AF_UNIX).bind, "socket").outcome(60))
     expect(outcomes == [None, None], f"the open and the bind give {outcomes}")
+
+
+def bind_after_following_a_link(lab: Lab, follow: Callable[[Path], object]) -> None:
+    """The kernel repeats no `bind`, so it shows an `ESTALE` that would use up another call's one retry."""
+    lab.up()
+    lab.path(1, "old").mkdir()
+    write_file(lab.path(1, "old/shard"), b"checkpoint")
+    lab.path(1, "latest").symlink_to("old")
+    os.chdir(lab.path(0))
+
+    def fail_over() -> None:
+        lab.path(1, "latest").unlink()
+        time.sleep(0.5)  # A younger lookup is not checked.
+        lab.kill("meta-0")
+        lab.do("start", "meta-0")
+        lab.path(0, "rejoined").mkdir()
+
+    calls = {"bind": (lambda: follow(Path("latest")), lambda: socket.socket(socket.AF_UNIX).bind("socket"))}
+    outcome = start_together(calls, fail_over)["bind"].outcome(60)
+    expect(outcome is None, f"a bind whose path has no link gives {outcome!r}")
+
+
+@pytest.mark.parametrize("follow", [os.listdir, lambda link: read_file(link / "shard")], ids=["list", "read"])
+def test_a_link_that_an_earlier_open_followed_fails_no_change(
+    lab: Lab, follow: Callable[[Path], object]
+) -> None:
+    bind_after_following_a_link(lab, follow)
+
+
+@known_issue("old-link-uses-up-the-kernels-retry")
+def test_a_link_that_an_earlier_stat_followed_fails_no_change(lab: Lab) -> None:
+    bind_after_following_a_link(lab, os.stat)
 
 
 def test_a_late_change_through_a_descriptor_follows_its_file(lab: Lab) -> None:

@@ -51,6 +51,14 @@ impl Adapter {
         }
     }
 
+    /// Call when a request arrives. No call closes or lists a file between its walk and its change, so the links that the thread has
+    /// followed until then are on no later path.
+    pub(super) fn end_trail_after_walk(&self, header: InHeader) {
+        if matches!(header.opcode, FLUSH | READDIR) {
+            self.trails.record_change(header.pid, false);
+        }
+    }
+
     /// Whether an earlier serving process may have answered a part of the walk, and then lost its leases. Nothing tells which names
     /// to check, so the kernel must walk again. Even steps that begin at the root may be only those of a link's target.
     fn may_lack_outdated_steps(&self, header: InHeader) -> Result<bool> {

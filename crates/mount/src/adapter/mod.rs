@@ -250,6 +250,7 @@ impl Adapter {
         let node = request.header.node;
         request.header.node = self.nodes.inode(node).0;
         self.end_retry_unless_walking(request.header);
+        self.end_trail_after_walk(request.header);
         self.admit(node, &request)?;
         let (header, began) = (request.header, Moment::now());
         let reply_early = &|reply: &[u8]| {

@@ -100,7 +100,7 @@ impl Trails {
         self.0.lock().renew(thread).follows_change = true;
     }
 
-    /// The thread's change has been answered. `may_go_on` keeps the steps for a further request of the same call.
+    /// The thread's change has been answered, or its last walk has otherwise ended. `may_go_on` keeps the steps for a further request of the same call.
     pub fn record_change(&self, thread: u32, may_go_on: bool) {
         let mut generations = self.0.lock();
         let trail = generations.renew(thread);
