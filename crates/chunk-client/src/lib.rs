@@ -33,7 +33,7 @@ use std::time::{Duration, Instant};
 
 use catena_types::{Chain, ChainId, ChunkId, Epoch, FormatLevel, InodeId, Operation, Payload, Version};
 use catena_wire::manager::{Manager, Space};
-use catena_wire::meta::RelayedWrite;
+use catena_wire::meta::{RelayedWrite, VolumeId};
 use catena_wire::storage::{Response, Route};
 use catena_wire::upgrade::{LevelFollower, Reporter};
 use catena_wire::{Endpoint, LanePool, LeaderClient};
@@ -159,6 +159,11 @@ impl ChunkClient {
         deadline: Deadline<'_>,
     ) -> Result<Version, Error> {
         write::write(&self.0, write::Change { chain, chunk, epoch, operation, payload }, deadline)
+    }
+
+    /// Waits while the chain is known to have too few members for a write to the file. It sends no change.
+    pub fn await_copies(&self, chain: ChainId, inode: InodeId, deadline: Deadline<'_>) -> Result<(), Error> {
+        write::await_copies(&self.0, chain, VolumeId::of(inode), deadline)
     }
 
     /// Meta's side of [`Relay::pass_on`]. The caller must have checked that the client may write the chunk.

@@ -34,6 +34,7 @@ const REFRESH_TABLE_AFTER: Duration = Duration::from_millis(150);
 /// first wait out the lease of a dead member.
 const RETRY_WHEN_FULL_FOR: Duration = Duration::from_secs(6);
 const BUSY_PAUSE_FOR_A_CHUNK: Duration = Duration::from_secs(1);
+const COPIES_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 pub struct Change<'a> {
@@ -118,6 +119,24 @@ fn write_with_retries(
             return Ok(version);
         }
         shared.table.pause(&chain, backoff.next_pause() + writing.pause_for_busy_head(), deadline)?;
+    }
+}
+
+/// Waits for as long as a write would that finds too few members to be sent at all.
+pub(crate) fn await_copies(
+    shared: &Shared,
+    id: ChainId,
+    volume: VolumeId,
+    deadline: Deadline<'_>,
+) -> Result<(), Error> {
+    loop {
+        let chain = shared.table.wait_for_chain(id, deadline)?;
+        let has_enough = chain.members.len() >= usize::from(chain.min_copies.max(1));
+        if has_enough || chain.abandoned || shared.table.view().full_chains.contains(&id) {
+            return Ok(());
+        }
+        relay::refresh_chain(shared, volume, &chain, deadline);
+        shared.table.pause(&chain, COPIES_INTERVAL, deadline)?;
     }
 }
 

@@ -373,7 +373,13 @@ impl Core {
             resumes_a_log,
             is_announced: false,
         };
-        let outcome = self.attempt_until_written(state, &mut write);
+        let outcome = match self.attempt_until_written(state, &mut write) {
+            // Some chunks have changed, and the others were waiting for another lease.
+            Err(error) if error.is_errno(Errno::INTR) && write.progress.has_begun() => {
+                interrupt::shielded(|| self.attempt_until_written(state, &mut write))
+            }
+            outcome => outcome,
+        };
         let has_begun = write.bytes.len() < bytes.len() || write.progress.has_begun();
         if state.mode.epoch().is_none() {
             state.following.record_unleased_write();

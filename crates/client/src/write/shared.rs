@@ -6,6 +6,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
+use catena_chunk_client::Deadline;
 use catena_os::thread;
 use catena_types::{Buffer, Epoch, FilePart, Lendable, Moment, Patch, Payload, Refusal};
 use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Release, Reply};
@@ -69,11 +70,20 @@ impl Core {
         let range = offset..offset + bytes.len() as u64;
         let work = progress.remaining(range.clone()).map(|piece| Some((piece, state.locate(piece.index)?)));
         let work: Vec<_> = work.collect::<Option<_>>().ok_or_else(Error::unexpected_reply)?;
-        let outcomes = Guard::unlocked(state, || {
+        let write_all = || {
             in_parallel(&work, |&(piece, chunk)| {
                 let chunk = if extends { chunk } else { self.including(piece, chunk) };
                 self.write_piece(inode, epoch, piece, chunk, &bytes[piece.in_buffer(offset)])
             })
+        };
+        // Any chunk that has been sent may land, so an interrupt could leave a gap between two that have.
+        let outcomes = Guard::unlocked(state, || match work.len() {
+            ..=1 if !progress.has_begun() => write_all(),
+            _ if progress.has_begun() => interrupt::shielded(write_all),
+            _ => match self.await_chains(inode, epoch, &work) {
+                Ok(()) => interrupt::shielded(write_all),
+                Err(error) => vec![Err(error)],
+            },
         });
         if !extends {
             progress.0.extend(
@@ -105,6 +115,18 @@ impl Core {
             state.attributes.size = state.attributes.size.max(range.end);
         }
         Ok(())
+    }
+
+    /// Waits until every chunk can be sent, or the lease is lost. So a write that begins during an outage can be interrupted.
+    fn await_chains(&self, inode: &Inode, epoch: Epoch, work: &[(Piece, StoredChunk)]) -> Result<()> {
+        let is_lost = || inode.state.lock().mode.epoch() != Some(epoch);
+        let await_all = |deadline: Deadline<'_>| {
+            work.iter()
+                .try_for_each(|(_, chunk)| self.io.chunks.await_copies(chunk.chain, inode.id, deadline))
+        };
+        self.io
+            .interruptibly_unless(&is_lost, await_all)
+            .or_else(|error| is_lost().then_some(()).ok_or(error))
     }
 
     /// For a piece within the file, which may have grown over it since the grant, perhaps with a gap. The chain must count
