@@ -8,7 +8,19 @@ import signal
 import struct
 import termios
 
-from harness import KIB, MIB, Lab, attempt, eventually, expect, freeze, in_process, wait_until, write_file
+from harness import (
+    KIB,
+    MIB,
+    Lab,
+    attempt,
+    eventually,
+    expect,
+    freeze,
+    in_process,
+    known_issue,
+    wait_until,
+    write_file,
+)
 from harness.reads import remembered_size
 from harness.starving import inode_lock_held, threads_stopped
 
@@ -66,6 +78,16 @@ def test_fionread_counts_an_unchanged_files_bytes_on_a_host_that_is_cut_off(lab:
     lab.signal(signal.SIGCONT, "mount-0")
     lab.do("heal", "mount-0")
     expect(eventually(lambda: unread_bytes(file) == 1490), "FIONREAD misses the growth once the host is back")
+
+
+@known_issue("fionread-gives-zero-on-a-cut-off-host")
+def test_fionread_counts_an_unchanged_files_bytes_while_the_serving_process_is_frozen(lab: Lab) -> None:
+    lab.up(mounts=1)
+    write_file(lab.path(0, "data"), bytes(1000))
+    file = os.open(lab.path(0, "data"), os.O_RDONLY)
+    lab.signal(signal.SIGSTOP, "mount-0")
+    wait_until(lambda: remembered_size(file) != 1000, "the size is inflated")
+    expect(unread_bytes(file) == 1000, f"FIONREAD gives {unread_bytes(file)} for 1000 bytes")
 
 
 def test_fionread_follows_a_truncate_that_a_frozen_host_has_missed(lab: Lab) -> None:
