@@ -6,7 +6,18 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import HUNG, PAGE, AsyncIo, Lab, Mapping, expect, in_thread, wait_until, write_file
+from harness import (
+    HUNG,
+    PAGE,
+    AsyncIo,
+    Lab,
+    Mapping,
+    expect,
+    in_thread,
+    starved_after,
+    wait_until,
+    write_file,
+)
 from harness.reads import remembered_size
 from harness.workers import Worker
 
@@ -38,6 +49,18 @@ def test_a_successor_that_is_slow_to_visit_its_files_is_not_taken_for_dead(lab: 
     throttle_meta(lab)
     time.sleep(WATCHED_SECONDS)
     expect("is not running" not in lab.log("mount-0"), "the supervisor takes its serving process for dead")
+
+
+def test_a_successor_that_is_slow_to_answer_its_takeovers_notices_is_not_taken_for_dead(lab: Lab) -> None:
+    """Each file that was being written has one. One behind a starved `chmod` stands for them all."""
+    lab.up(mounts=3)
+    os.write(log := os.open(path := lab.path(0, "log"), os.O_RDWR | os.O_CREAT), b"record")
+    os.fsync(log)
+    with starved_after(lab, lambda: os.fchmod(log, 0o600), locked=path):
+        lab.crash("mount-0")
+        time.sleep(WATCHED_SECONDS)
+        is_taken_for_dead = "now wait for it" in lab.log("mount-0")
+        expect(not is_taken_for_dead, "the supervisor takes its serving process for dead")
 
 
 def test_a_successor_that_is_slow_to_join_inflates_no_size(lab: Lab) -> None:

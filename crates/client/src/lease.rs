@@ -420,8 +420,8 @@ impl LeaseHolder for Core {
         | Notice::SizeChanged { inode, .. }
         | Notice::RecallRange { inode, .. }) = notice;
         let (core, inode) = (self.clone(), self.inodes.get_or_insert(inode, session));
-        let unanswered =
-            matches!(notice, Notice::SizeChanged { .. }).then(|| session.first_notices.begin_answer());
+        let may_be_inherited = matches!(notice, Notice::SizeChanged { published_size: None, .. });
+        let unanswered = may_be_inherited.then(|| session.first_notices.begin_answer());
         self.recalls.run(move || match notice {
             Notice::Recall(recall) => core.answer_recall(&inode, recall),
             Notice::RecallRange { first, end, .. } => core.answer_range_recall(&inode, first..end),

@@ -2,6 +2,9 @@
 //!
 //! Meta sends those again, ahead of any other. It [stops waiting](crate::following) for them a lease later if successors keep dying,
 //! however often these have joined. So until they are answered, a successor's lease does not show that writers wait for its host.
+//!
+//! A notice that is sent again has no published size. Those that have one do not count: a takeover causes one for each file that was
+//! being written, and a later successor would get a whole lease to answer it.
 
 use std::sync::{Arc, Weak};
 
@@ -22,7 +25,7 @@ impl Default for FirstNotices {
 }
 
 impl FirstNotices {
-    /// Call when a size notice arrives, and keep the result until it has been answered.
+    /// Call when a size notice with no published size arrives, and keep the result until it has been answered.
     pub fn begin_answer(&self) -> Option<Arc<()>> {
         self.more.lock().clone()
     }
