@@ -9,6 +9,7 @@
 **Cause.** If the session rejoined before the sizes had been inflated, `resume_file` (`mount/src/adapter/sizes/following.rs`) only raised the kernel's size. The 62 was probably the size in a notice from before the freeze.
 
 **Fix.** A file that is followed again is also lowered, if its size is smaller than the kernel's may be. Sizes that were fetched before that are fetched again, and a notice from before the last join gives no buffered size.
+A file on which the host had got a new lease first was not followed again at all, and so missed growth too. Each expiry is now remembered until the size has been fetched.
 
 **Cost.** After a remount, the mount takes the inode lock of each open file that has been longer than it is.
 

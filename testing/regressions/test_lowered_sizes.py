@@ -1,5 +1,6 @@
 """A follower's kernel has a file's new size by the time that another host's truncate returns."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -8,6 +9,7 @@ import signal
 import struct
 import termios
 
+import pytest
 from harness import (
     KIB,
     MIB,
@@ -90,21 +92,24 @@ def test_fionread_counts_an_unchanged_files_bytes_while_the_serving_process_is_f
     expect(unread_bytes(file) == 1000, f"FIONREAD gives {unread_bytes(file)} for 1000 bytes")
 
 
-def test_fionread_follows_a_truncate_that_a_frozen_host_has_missed(lab: Lab) -> None:
+@pytest.mark.parametrize("reads_first", [False, True])
+def test_fionread_follows_a_truncate_that_a_frozen_host_has_missed(lab: Lab, reads_first: bool) -> None:
     """The host rejoins before either of its processes has got round to inflating the size."""
     lab.up()
     here, there = lab.paths("log")
     write_file(there, bytes(30))
-    file = os.open(here, os.O_RDONLY)
+    file, serving = os.open(here, os.O_RDONLY), lab.pid("mount-0")
     freeze(lab.supervisor("mount-0"))
-    with threads_stopped(lab.pid("mount-0"), "inflate-sizes"):
-        lab.signal(signal.SIGSTOP, "mount-0")
-        write_file(there, bytes(32), 30)
-        os.truncate(there, 5)
-        lab.signal(signal.SIGCONT, "mount-0")
-        expect(
-            eventually(lambda: unread_bytes(file) == 5), f"FIONREAD gives {unread_bytes(file)} for 5 bytes"
-        )
+    with threads_stopped(serving, "inflate-sizes"):
+        with threads_stopped(serving, "resume-sizes") if reads_first else contextlib.nullcontext():
+            lab.signal(signal.SIGSTOP, "mount-0")
+            write_file(there, bytes(32), 30)
+            os.truncate(there, 5)
+            lab.signal(signal.SIGCONT, "mount-0")
+            # A read gets a lease, under which no other host can change the size any more.
+            assert not reads_first or os.pread(file, 1, 0) == bytes(1)
+        is_lowered = eventually(lambda: unread_bytes(file) == 5)
+        expect(is_lowered, f"FIONREAD gives {unread_bytes(file)} for 5 bytes")
 
 
 def test_a_limit_that_is_set_after_a_write_only_open_goes_by_the_old_size(lab: Lab) -> None:

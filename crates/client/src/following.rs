@@ -51,6 +51,8 @@ pub(crate) struct Following {
     lapses: u64,
     /// Following began under a cached or owned lease, whose release tells meta. So nothing has been missed since.
     began_under_lease: bool,
+    /// The session has expired since the last [`Client::resume_following`]. A later lease says nothing of the changes in between.
+    has_gap: bool,
     /// Another client may follow. No information older than `queried` says otherwise.
     is_followed: bool,
     queried: Serial,
@@ -112,7 +114,7 @@ impl Following {
     /// Meta neither tells an expired session of sizes, nor queries it.
     pub fn record_expiry(&mut self) {
         self.lapse();
-        self.is_followed = true;
+        (self.is_followed, self.has_gap) = (true, true);
     }
 
     fn lapse(&mut self) {
@@ -289,7 +291,9 @@ impl Client {
     pub fn resume_following(&self, inode: InodeId) -> Result<bool> {
         let Some(inode) = self.core.inodes.get(inode) else { return Ok(false) };
         let state = &mut inode.state.lock();
-        Ok(self.core.confirm_following(&inode, state)? && !state.following.began_under_lease)
+        let was_asked = self.core.confirm_following(&inode, state)?;
+        let has_gap = std::mem::take(&mut state.following.has_gap) && state.following.handles > 0;
+        Ok(has_gap || was_asked && !state.following.began_under_lease)
     }
 }
 
