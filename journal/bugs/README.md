@@ -10,11 +10,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [The `close` of a descriptor with `O_APPEND` covers no other host's writes](appenders-close-covers-no-other-host.md) | lost data |
 | [For a second after a writer closes a copy of its descriptor, other hosts' writes are not durable](closed-copy-lets-other-hosts-buffer.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
-| [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
-| [`FIONREAD` stays too large on a host that was frozen during a truncate](fionread-stays-too-large-after-a-freeze.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
-| [A killed process's write can land in some of its chunks only](killed-shared-write-skips-a-chunk.md) | wrong answer |
 | [Drives that return after a volume's restore change its files](merge-after-a-restore-changes-restored-files.md) | wrong answer |
 | [A shared write that gives `ENOSPC` can have stored one of its chunks](refused-shared-write-stores-a-part.md) | wrong answer |
 | [`lseek` can show a size before other hosts have it](seek-shows-a-size-before-other-hosts-have-it.md) | wrong answer |
@@ -43,10 +40,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
 | [A save whose refused bytes have been written again can still count as short](mended-save-still-counts-as-short.md) | needless error |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
-| [After a failover, a link that an earlier call had followed can give a change `ESTALE`](old-link-uses-up-the-kernels-retry.md) | needless error |
 | [A log that lost its tail before level 8 counts as a short save](older-loss-of-a-log-counts-as-a-saves.md) | needless error |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
-| [The mount resumes a job that a scheduler has suspended](pause-resumes-a-suspended-job.md) | broken promise |
 | [While a volume is down, its root's owner can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md) | broken promise |
 | [A punch takes room, even another file's preallocated room](punch-takes-preallocated-room.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
@@ -54,7 +49,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A host that returns reports its old loss for a file that has since been rewritten](returning-host-fails-a-rewritten-file.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
 | [`sendfile` can give `EAGAIN` from a descriptor with `O_DIRECT`](sendfile-gives-eagain-after-a-long-read.md) | broken promise |
-| [A successor that takes over 1.5 s to join inflates its sizes](slow-join-inflates-a-successors-sizes.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
 | [`restore table --without` one server puts intact files in doubt](table-restore-without-one-server-doubts-intact-files.md) | broken promise |
 | [Files give `EIO` after two drives have lost writes, although the third has them all](two-old-copies-put-a-current-one-in-doubt.md) | broken promise |
@@ -70,7 +64,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [`rm` and `shutil.move` that waited through a restore destroyed the only whole checkpoint](tools-outlast-a-restore.md) | lost data |
-| [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
+| [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
 | [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
 | [A sync in a read-only container clears another user's record of lost writes](read-only-bind-mount-clears-a-loss.md) | wrong answer |
@@ -102,6 +96,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
 | [A lost lock makes other processes' database fail](lost-lock-fails-a-neighbours-database.md) | broken promise |
 | [A file's new owner is refused through a descriptor from before the `chown`](new-owner-is-refused-through-an-old-descriptor.md) | broken promise |
+| [After a failover, a link that an earlier call had followed can give a change `ESTALE`](old-link-uses-up-the-kernels-retry.md) | needless error |
 | [Chunks that were punched out still counted against the quota](punched-chunks-still-count.md) | broken promise |
 | [A read gave `EIO` when the serving process was killed for memory](read-fails-when-the-mount-is-killed-for-memory.md) | broken promise |
 | [A removed working directory, FIFO or `O_PATH` descriptor gives `ESTALE`](removed-directory-or-fifo-gives-estale.md) | broken promise |
@@ -378,6 +373,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A failed write past the end of a file can appear after a `stat` has missed it](failed-extension-appears-after-a-stat.md) | wrong answer |
 | [A long append that fails can leave its first bytes in the log](failed-long-append-leaves-its-first-bytes.md) | wrong answer |
 | [After `catena abandon` or a restore, a file with missing chunks can be renamed with no error](file-with-missing-chunks-can-be-published.md) | wrong answer |
+| [`FIONREAD` stays too large on a host that was frozen during a truncate](fionread-stays-too-large-after-a-freeze.md) | wrong answer |
 | [A free lock was refused while its last holder's host was being remounted](free-lock-was-refused-during-a-remount.md) | wrong answer |
 | [A create on a host that was frozen past its lease took effect twice](frozen-host-creates-a-file-twice.md) | wrong answer |
 | [fsck found no damage in a file whose lost bytes gave an error](fsck-missed-the-lost-end-of-a-chunk.md) | wrong answer |
@@ -391,6 +387,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A host could cache old bytes just after a rollback](host-can-cache-old-bytes-after-a-rollback.md) | wrong answer |
 | [A snapshot that had left a file out looked complete to programs](incomplete-snapshot-looked-complete.md) | wrong answer |
 | [Killing a process can leave part of an overwrite that an io_uring worker was submitting](killed-ring-worker-tears-a-chunk.md) | wrong answer |
+| [A killed process's write can land in some of its chunks only](killed-shared-write-skips-a-chunk.md) | wrong answer |
 | [Killing a process left part of its `write`](killed-writer-left-part-of-a-write.md) | wrong answer |
 | [Growth by a writer that was killed was never announced](killed-writers-growth-was-not-announced.md) | wrong answer |
 | [A large mapping stays stale for seconds on a host that is cut off](large-mapping-outlives-its-lease.md) | wrong answer |
@@ -422,6 +419,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A mapping stays stale on a cut-off host whose mount can start no thread](mapping-stays-stale-without-threads.md) | wrong answer |
+| [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
 | [After a merge, a snapshot's open files keep their old bytes](merge-leaves-snapshot-pages.md) | wrong answer |
 | [After a crash or an upgrade, the mount can write to a reader's memory outside its buffers](mount-writes-to-a-readers-memory.md) | wrong answer |
 | [A move between volumes can drop a change of owner or of extended attributes](move-between-volumes-drops-a-change-of-owner.md) | wrong answer |
@@ -781,6 +779,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A downgrade of the package left the mounts on the newer release](package-downgrade-left-mounts-behind.md) | broken promise |
 | [The Python package refused some contiguous buffers, and the move of a link](package-refused-some-buffers-and-a-move.md) | broken promise |
 | [A host's pause fails a log that has lost nothing](pause-fails-a-log-that-lost-nothing.md) | broken promise |
+| [The mount resumes a job that a scheduler has suspended](pause-resumes-a-suspended-job.md) | broken promise |
 | [On a full cluster, stores to a preallocated file were dropped](preallocated-mapping-gets-enospc.md) | broken promise |
 | [A job got another job's `wait_seconds` through the proxy](proxy-gave-a-job-anothers-limit.md) | broken promise |
 | [The read proxy keeps its starter's cores and priority](proxy-keeps-its-starters-priority.md) | broken promise |
@@ -826,6 +825,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A signal interrupted an unlock](signal-interrupted-an-unlock.md) | broken promise |
 | [Slow calls that overlapped kept a mount from being upgraded](slow-calls-starved-an-upgrade.md) | broken promise |
 | [A slow `open` with `O_CREAT` gave `EIO` on a healthy host](slow-create-gives-eio-beside-a-rename.md) | broken promise |
+| [A successor that takes over 1.5 s to join inflates its sizes](slow-join-inflates-a-successors-sizes.md) | broken promise |
 | [One slow raise of a remembered size refused a mount's upgrade](slow-raise-refused-an-upgrade.md) | broken promise |
 | [A small append beside other writers was lost with its host, if it followed that host's unfinished large one](small-append-was-lost-behind-a-large-one.md) | broken promise |
 | [A snapshot of many truncated files held up the whole volume's appends](snapshot-of-truncated-files-stalls-the-volume.md) | broken promise |
