@@ -8,8 +8,8 @@
 
 **Cause.** `python/catena/_proxy.py` keeps only one job's resource limits from binding another.
 
-**Fix.** The proxy takes all the cores that its control group allows. The niceness and the scheduling policy are part of its identity, since an ordinary user cannot raise them again.
+**Fix.** The proxy adds each new user's cores to its own (`client/src/proxy/cores.rs`). Taking all of the host's cores was simpler, but put it on cores that none of its users was allowed. The niceness and the scheduling policy are part of its identity, since an ordinary user cannot raise them again.
 
-**Cost.** Jobs with different priorities have separate proxies and caches. The proxy can run on cores that `taskset` denies to its users.
+**Cost.** Jobs with different priorities have separate proxies and caches.
 
 **Test.** `test_a_job_does_not_read_at_the_priority_of_the_one_that_started_the_proxy` in `testing/regressions/test_ended_jobs.py`.

@@ -28,10 +28,9 @@ if TYPE_CHECKING:
 
 # It forks first, so that the proxy is nobody's child, and keeps none of its starter's pipes open.
 # Some builds of Python close a range number by number. The listing includes its own, closed descriptor.
-# It serves other jobs too, so it takes all the cores of its control group, and does not start if its
-# starter's priority has been lowered since the socket was chosen.
+# It does not start if its starter's priority has been lowered since the socket was chosen.
 _PROGRAM = """
-import contextlib, json, os, resource, signal, sys, types
+import json, os, resource, signal, sys, types
 if os.fork():
     os._exit(0)
 os.setsid()
@@ -40,8 +39,6 @@ for descriptor in map(int, os.listdir("/proc/self/fd")):
     os.closerange(max(3, descriptor), descriptor + 1)
 if os.nice(0) > int(sys.argv[3]):
     os._exit(1)
-with contextlib.suppress(OSError):
-    os.sched_setaffinity(0, range(os.sysconf("SC_NPROCESSORS_CONF")))
 for limit in map(int, sys.argv[4:]):
     resource.setrlimit(limit, resource.getrlimit(limit)[1:] * 2)
 sys.path.insert(0, sys.argv[1])

@@ -162,15 +162,16 @@ def test_a_job_does_not_read_at_the_priority_of_the_one_that_started_the_proxy(l
     program = """
         import catena, os, sys, time
         os.nice(int(sys.argv[1]))
-        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+        if sys.argv[2] == "bound":
+            os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
         client = catena.Client(read_proxy=True)
         print(client.open("/shard").read())
         time.sleep(600)
     """
     lab.up(mounts=1)
     write_file(lab.path(0, "shard"), b"rows")
-    start(lab, program, 1)
-    start(lab, program, 0)
+    for niceness, cores in (1, "bound"), (0, "bound"), (0, "free"):
+        start(lab, program, niceness, cores)
     assert (found := priorities_of_proxies())
-    is_fit = any(niceness == os.nice(0) and cores >= os.sched_getaffinity(0) for niceness, cores in found)
-    expect(is_fit, f"the job's niceness is {os.nice(0)}, and the proxies have {found}")
+    wanted = os.nice(0), os.sched_getaffinity(0)
+    expect(wanted in found, f"the last job's niceness and cores are {wanted}, and the proxies have {found}")

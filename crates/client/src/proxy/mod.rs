@@ -12,6 +12,7 @@
 
 mod client;
 mod copy;
+mod cores;
 mod message;
 mod server;
 #[cfg(test)]

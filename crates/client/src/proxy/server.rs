@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::message::{Channel, FileId, MAX_INLINE_BYTES, Reply, Request};
 use super::window::Window;
-use super::{Reader, check_same_user};
+use super::{Reader, check_same_user, cores};
 use crate::{Attributes, Client, Error, Handle, Interrupt, Result};
 
 /// How long a thread waits for a connection's next request.
@@ -74,6 +74,7 @@ impl Connection {
     async fn run(proxy: Arc<Proxy>, number: u64, stream: tokio::net::UnixStream) -> io::Result<()> {
         let stream = stream.into_std()?;
         check_same_user(&stream)?;
+        cores::add_those_of(&stream);
         stream.set_nonblocking(false)?;
         let mut connection =
             Self { proxy, number, channel: Channel::new(stream), window: None, unsent: None };
