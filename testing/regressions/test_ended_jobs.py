@@ -19,7 +19,7 @@ from harness import (
     write_file,
 )
 from harness.commands import Command
-from harness.lab import is_stopped
+from harness.lab import is_suspended
 
 CHECKPOINT = b"c" * 6 * MIB
 LOAD = """
@@ -65,7 +65,7 @@ def test_a_job_that_is_killed_while_suspended_keeps_no_space_of_a_file_that_it_h
     """
     up_with_room_for_one_checkpoint(lab)
     job = lab.spawn_python(dedent(program))
-    wait_until(lambda: is_stopped(job.pid), "the job is suspended")
+    wait_until(lambda: is_suspended(job.pid), "the job is suspended")
     in_thread(os.chmod, lab.path(0, "old"), 0o600).result()  # This waits until the job's lease has ended.
     job.kill(signal.SIGKILL)
     expect_room_for_the_next(lab)
@@ -80,7 +80,7 @@ def test_a_job_that_is_only_suspended_keeps_a_deleted_file_that_it_has_open(lab:
     """
     up_with_room_for_one_checkpoint(lab)
     job = lab.spawn_python(dedent(program))
-    wait_until(lambda: is_stopped(job.pid), "the job is suspended")
+    wait_until(lambda: is_suspended(job.pid), "the job is suspended")
     in_thread(lab.path(0, "old").unlink).result()
     is_freed = eventually(lambda: attempt(write_file, lab.path(0, "new"), CHECKPOINT) is None, 5)
     job.kill(signal.SIGCONT)
@@ -123,7 +123,7 @@ def test_sigterm_ends_a_wait_on_a_mount_although_the_job_has_used_the_package(la
     lab.up("--volumes=2")
     write_file(lab.path(1, "volume-1/shard"), b"rows")
     job = lab.spawn_python(dedent(program), lab.path(0, "volume-1/shard"))
-    wait_until(lambda: is_stopped(job.pid), "the job has used the package")
+    wait_until(lambda: is_suspended(job.pid), "the job has used the package")
     lab.kill("meta-1")
     job.kill(signal.SIGCONT)
     wait_until(lambda: calls_in_progress(lab, "mount-0"), "the mount has the job's call")

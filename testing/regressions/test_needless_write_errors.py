@@ -23,7 +23,7 @@ from harness import (
     wait_until,
     write_file,
 )
-from harness.lab import is_stopped
+from harness.lab import is_suspended
 from harness.reads import remembered_size
 from test_inflated_size import INFLATED_SIZE
 
@@ -97,7 +97,7 @@ def test_a_suspended_job_can_append_through_the_package_again(lab: Lab, kind: st
     """
     lab.up(mounts=1)
     job = lab.spawn_python(program, kind)
-    wait_until(lambda: is_stopped(job.pid), "the job is suspended")
+    wait_until(lambda: is_suspended(job.pid), "the job is suspended")
     is_kept = in_thread(lab.path(0, "log").stat).result().st_size > 0
     assert is_kept or kind == "unsynced"
     job.kill(signal.SIGCONT)

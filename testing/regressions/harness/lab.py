@@ -288,6 +288,11 @@ def is_stopped(pid):
         return not Path(f"/proc/{pid}").exists()
 
 
+def is_suspended(pid: int) -> bool:
+    """For a process that stops itself. `is_stopped` also holds while it merely waits for a disk."""
+    return process_fields(pid)[0] == "T" and is_stopped(pid)
+
+
 def waits_for_a_core(pids):
     """For each thread of these processes, the seconds that it has been ready to run, but has had to wait."""
     waits = {}
