@@ -142,7 +142,7 @@ class Connections:
 
 def kill_children():
     """Whether none is left. The children of those that die become ours, for the next round."""
-    # Reading another process's `stat` waits while that one is in `execve`, which can hang on another test's mount.
+    # Reading a process's `stat` waits while it is in `execve`, which can hang on another test's mount.
     for thread in Path("/proc/self/task").iterdir():
         with contextlib.suppress(OSError):
             for child in (thread / "children").read_text().split():
