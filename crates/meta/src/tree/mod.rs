@@ -234,7 +234,7 @@ impl Tree {
                     Totals::of_omissions(it)
                 });
             }
-            Change::ShortMembers { id, files } => _ = set(&mut self.snapshots.short_members, id, files),
+            Change::ShortMembers { id, files } => set(&mut self.snapshots.short_members, id, files),
             Change::Members { id, page, members } => self.set_members((id, page), members),
             Change::Version { inode, last, version } => {
                 let (versions, version) = (&mut self.snapshots.versions, version.map(|version| *version));
