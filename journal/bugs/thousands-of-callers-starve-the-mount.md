@@ -8,6 +8,9 @@
 
 **Cause.** By reading: each caller takes one of the mount's 4,096 threads, and waits for a correction (`mount/src/adapter/permissions.rs`). The correction needs requests of the mount's own, which queue behind the other callers. Only a timeout of 30 s frees a thread.
 
-**Fix.** None has been built. Never stop receiving. Keep threads for the mount's own requests, write-backs and interrupts, and hold other requests in memory.
+**Fix.** None has been built. Never stop receiving: keep threads for the mount's own requests, write-backs and interrupts, and hold other requests in memory.
+
+That needs a new record first. The kernel's queue is in order, so the requests ahead of the mount's own must be read. A request that has been read survives a crash only in a slot (`mount/src/fuse/slots.rs`), and each of the 4,096 slots belongs to a thread.
+The supervisor and the next release read that file, so its layout is fixed. Held requests would need a second file, which a rollback to the previous release must drain. More threads would only move the limit.
 
 **Test.** None, because it takes about 10,000 threads, in the callers and the mount, which would slow every other test on the machine. With 4,500 callers it showed in one run of two.
