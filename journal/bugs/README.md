@@ -394,6 +394,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`sendfile` gave bytes past the end of a file after a remount](last-page-was-cached-under-an-inflated-size.md) | wrong answer |
 | [A file's creator that waits for a core takes its later size back](late-creator-takes-a-size-back.md) | wrong answer |
 | [The last part of a refused append was stored](late-part-of-a-refused-append-was-stored.md) | wrong answer |
+| [A server that returned after a restore changed restored files with an unfinished write](late-staged-write-changed-restored-files.md) | wrong answer |
 | [After a restore, a late write changed a snapshot](late-write-after-a-restore-changed-a-snapshot.md) | wrong answer |
 | [Restoring a later backup gave snapshots with wrong bytes](later-backups-snapshot-had-wrong-bytes.md) | wrong answer |
 | [An iterator over a file's lines ended for good](line-iterator-ended-for-good.md) | wrong answer |

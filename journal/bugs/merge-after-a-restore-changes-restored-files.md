@@ -9,7 +9,7 @@ When the two servers returned, the files and a new snapshot had the later bytes,
 
 **Cause.** The restore's survey (`meta/src/restore/survey.rs`) asks once which chunks have changed since the backup, and only the copies that serve can answer. The merge then brings in changes that it never saw.
 
-**Fix.** None has been built. Three small ones were rejected by reading:
+**Fix.** None has been built for a chain that had only one copy at the restore, or for `catena lost-writes --merge`. Other chains [merge nothing by themselves after a restore](late-staged-write-changed-restored-files.md). Three small fixes were rejected by reading:
 
 - A restore that waits for those drives would make the operator forget them, and so destroy what may be the only copy of writes from before the backup.
 - A merge that skips changes in place of an earlier era would skip such writes too, since no drive knows the backup's epoch, and would then end their doubt.

@@ -1,4 +1,4 @@
-//! Puts a backup of a volume into a store. The chains have moved on since it was taken, and are not touched.
+//! Puts a backup of a volume into a store. The chains have moved on since it was taken, and no file's chunk is touched.
 //!
 //! Invariants:
 //! - The volume goes on in a new [`Era`], so no inode, generation or epoch is used twice, and from then on

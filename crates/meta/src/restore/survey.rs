@@ -18,12 +18,25 @@ use crate::worker::in_parallel;
 
 const THREADS: usize = 32;
 const TIMEOUT: Duration = Duration::from_secs(30);
+const MUST_REPEAT: &str = "the volume's old store is refused from now on, so repeat the restore";
 
 /// Fails if a survey would, because some chain does not answer.
 pub fn check_chains(volume: VolumeId, chunks: &ChunkClient) -> Result<()> {
     let end = Some(ChunkId { inode: volume.last_inode(), ..ChunkId::default() });
     on_every_chain(chunks, |chain| chunks.inspect(chain, end, false, Deadline::within(TIMEOUT)).map(drop))
         .map(drop)
+}
+
+/// A drive that was away when its chain resumed brings its newer writes along, unless the chain has been written since. The survey
+/// cannot see those writes, so each chain gets a fence, for a number that no file has. The sweep deletes it after the restore.
+fn shut_out_late_copies(volume: VolumeId, era: Era, chunks: &ChunkClient) -> Result<()> {
+    let unused = volume.inode(era.first_number() - 1);
+    let fence = |chain| match chunks.chain(chain).is_some_and(|it| it.takes_writes()) {
+        true => chunks.fence(chain, unused, era.first_epoch(), Deadline::within(TIMEOUT)).map(drop),
+        // On one copy, a fence could cost the chain its heirs.
+        false => Ok(()),
+    };
+    on_every_chain(chunks, fence).map(drop)
 }
 
 fn on_every_chain<T: Send>(
@@ -46,14 +59,13 @@ pub async fn record_damage(
     guard: &LineageGuard<'_>,
     chunks: &ChunkClient,
 ) -> Result<Vec<Name>> {
+    shut_out_late_copies(guard.volume, era, chunks).context(MUST_REPEAT)?;
     learn_rollbacks(tree, era, guard, chunks).await?;
     let mut contents = Contents::default();
     contents.add_sizes(tree);
     let survey =
         Survey { tree, volume: guard.volume, backup, chunks, expected: Expected::of(tree), contents };
-    let Found { mut changed, in_doubt, short, unfinished } = survey
-        .search_all()
-        .context("the volume's old store is refused from now on, so repeat the restore")?;
+    let Found { mut changed, in_doubt, short, unfinished } = survey.search_all().context(MUST_REPEAT)?;
 
     let mut missing = survey.expected.unseen();
     missing.extend(Damage::add_short(&mut changed, short, tree));
