@@ -210,7 +210,8 @@ def test_sendfile_reaches_the_end_that_another_hosts_lseek_has_given(lab: Lab) -
         expect(is_reached, f"the file ends before {size}")
 
 
-@known_issue("fionread-shows-a-buffered-size")
+# The writer may have published its size by the time that it is killed.
+@known_issue("fionread-shows-a-buffered-size", sometimes=True)
 def test_fionread_shows_no_size_that_a_writers_death_takes_back(lab: Lab) -> None:
     lab.up(mounts=3)
     paths = lab.paths("checkpoint")
