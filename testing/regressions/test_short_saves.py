@@ -370,15 +370,16 @@ def test_a_save_that_was_made_again_before_the_refused_descriptor_closed_is_publ
     expect((outcome := attempt(os.rename, draft, beside(draft))) is None, f"the rename gives {outcome}")
 
 
-@known_issue("appenders-close-covers-no-other-host")
-def test_an_appenders_close_reports_a_lost_overwrite(lab: Lab) -> None:
+@pytest.mark.parametrize("lost", ["an overwrite", "a log's tail"])
+def test_an_appenders_close_reports_any_loss_but_a_logs_tail(lab: Lab, lost: str) -> None:
     lab.up()
     here, there = lab.paths("file")
     write_file(here, b"synced")
-    os.write(os.open(here, os.O_WRONLY), b"lost")
+    os.write(os.open(here, os.O_WRONLY | (0 if lost == "an overwrite" else os.O_APPEND)), b"lost")
     lab.crash("mount-0")
     os.write(file := os.open(there, os.O_WRONLY | os.O_APPEND), b"footer")
-    expect(is_eio(outcome := attempt(os.close, file)), f"the close gives {outcome!r}")
+    outcome = attempt(os.close, file)
+    expect(is_eio(outcome) == (lost == "an overwrite"), f"the close gives {outcome!r}")
 
 
 def test_syncfs_works_once_another_host_has_deleted_the_file_that_lost_writes(lab: Lab) -> None:

@@ -265,7 +265,10 @@ fn needs_no_sync_at_meta(file: &OpenFile, state: &State) -> bool {
 
 /// Waits for other clients' writes to the file. Returns the serial of a loss that this handle must report, if there is one.
 fn sync_at_meta(file: &OpenFile, state: &mut Guard<'_>, is_for_close: bool) -> Result<Option<Serial>> {
-    let (inode, known_loss) = (&file.inode, *file.known_loss.lock());
+    let inode = &file.inode;
+    // While a handle appends, other hosts can lose only a log's tail, which no `close` reports.
+    let known_loss =
+        if is_for_close && file.is_appender() { Serial(u64::MAX) } else { *file.known_loss.lock() };
     // Meta learns of this client's own loss when the mode has been given up.
     inode.wait_while(state, State::is_mode_ending)?;
     // Other hosts may have stores beside a cached lease.
@@ -398,10 +401,9 @@ impl Core {
             self.inodes.watch(&file.inode, state);
         }
         let vouches_for_writes = file.may_have_written.load(Relaxed) || state.mode.epoch().is_some();
-        // While a handle appends, no other client buffers. A release after the kernel's flush has nobody to tell.
+        // A release after the kernel's flush has nobody to tell.
         let is_unseen = closing == Closing::Release && self.is_mount;
-        let covers_others =
-            vouches_for_writes && !file.is_appender() && !is_unseen && !needs_no_sync_at_meta(file, state);
+        let covers_others = vouches_for_writes && !is_unseen && !needs_no_sync_at_meta(file, state);
         self.committing(&file.inode, state, move |core, inode, state| {
             core.sync_to_close(inode, state, closing)
         })?;

@@ -165,10 +165,9 @@ fn reports_dropped_stores(history: &History, call: &Call) -> bool {
         && failed_stores().filter(is_report).count() < failed_stores().filter(is_dropped).count()
 }
 
-/// Whether the call closes a descriptor that may write, and does not append. It then covers other hosts' writes too.
+/// Whether the call closes a descriptor that may write. It then covers other hosts' writes too.
 fn is_vouching_close(history: &History, call: &Call) -> bool {
-    call.request == Request::Close
-        && history.mode(call).is_some_and(|mode| !matches!(mode.access, Access::Read | Access::Append))
+    call.request == Request::Close && history.mode(call).is_some_and(|mode| mode.access != Access::Read)
 }
 
 /// A store to a mapping ends with `msync`.

@@ -245,6 +245,21 @@ fn a_log_is_repaired_under_a_crowd_of_appenders() {
 }
 
 #[test]
+fn a_crowd_closes_a_log_while_its_appends_are_being_written() {
+    assert_scales(|crowd| {
+        let (inode, _) = crowd.share_file();
+        let (known_loss, is_appender, has_stores) = (Serial(u64::MAX), false, false);
+        let close = Operation::Sync { inode, known_loss, is_appender, is_for_close: true, has_stores };
+        let appends = crowd.all_send(|_| append(inode));
+        steps_of(|| {
+            let closes = crowd.all_send(|_| close.clone());
+            assert!(crowd.serve(closes, Crowd::give_back).iter().all(|it| matches!(it, Ok(Reply::Done))));
+            assert!(crowd.serve(appends, Crowd::give_back).iter().all(Result::is_ok));
+        })
+    });
+}
+
+#[test]
 fn a_crowd_makes_one_directory() {
     assert_scales(|crowd| {
         assert!(
