@@ -1,22 +1,29 @@
 # A `close` reports a dead host's loss although the bytes have been written again
 
-**Status:** open. **Kind:** needless error. **Area:** writes, locks and syncs.
+**Status:** partly fixed. **Kind:** needless error. **Area:** writes, locks and syncs.
 
-**How it showed.** A host dies with unsynced writes. The requeued job rewrites the file in place, with no `O_TRUNC`, and only closes it. Every such `close` gives `EIO`, since only a sync clears the loss.
+**How it showed.** A host dies with unsynced writes. The requeued job rewrites the file in place, with no `O_TRUNC`, and only closes it. Every such `close` gave `EIO`, since only a sync cleared the loss.
 This came with [the fix that has a `close` cover other hosts](close-ignored-another-hosts-slice.md). Likewise, a log without `O_APPEND` now keeps its directory from being renamed, and is then unreadable.
 
 **Found by.** An outside reading of that fix.
 
-**Cause.** Meta records that a file has dropped writes, but not where, so it cannot tell that they have been rewritten.
+**Cause.** Meta recorded that a file had dropped writes, but not where, so it could not tell that they had been rewritten.
 
-**Fix.** None has been built. The loss needs a range. We kept the other fix, because a `close` that succeeds on a short checkpoint is worse. `sync FILE`, or `O_TRUNC`, ends the error.
+**Fix.** A loss has ranges (`meta/src/volume/rewrites.rs`). It begins as the whole file, and ends when all of that has been written again or cut off, by any hosts.
+An owner now says whether it will buffer past the size of its last commit. If it did not, the loss ends at that size. If it did, the loss has no end until a truncate gives it one.
+A host notes its writes to such a file, and reports them once they are durable, at its next sync, `close`, rename or link of the file (`client/src/rewrites.rs`).
 
-We weighed three designs, and each lets some `close` succeed on a short file or leaves the main case as it is:
+**Cost.** An owner that first overwrites and then grows a file makes one more request for each commit, which needs no commit itself. A new file and a log pay nothing. A sync of a file with a loss makes one more commit.
+Meta keeps a small record for each file that has had a loss, until the file is deleted.
 
-| Design | What stands in the way |
-|---|---|
-| Report only the losses that came after the `open` | A rank that starts after another has died closes a checkpoint without that rank's slice. |
-| End the loss once every byte up to the file's size has been written again | An owner does not say where it buffers, so its lost writes may lie past that size. Rank 1 writes the second half and dies, rank 0 writes the first, and the file passes for rewritten. Owners would have to announce each first write past a gap, which costs a commit. |
-| Keep the ranges of lost range leases, as for [refused writes](refused-slice-was-published.md) | A requeued rank that closes before the others have written their slices still gets `EIO`, rightly, and its job ends there. |
+**Still open.** The error stays in these cases, until `sync FILE` or `O_TRUNC`:
 
-**Test.** `test_a_close_succeeds_once_a_lost_write_has_been_made_again` is expected to fail.
+- The dead host was growing the file, and the new job never truncates it. No exact answer is possible without a commit for each write. A host that dies with 8 bytes buffered past the end leaves the same state behind as one with 8 GB.
+  After 20 bytes have been written in place, the first file is whole and the second is short, and a `close` must give the same answer for both.
+- The job rewrites only a part, such as the bytes that were really lost, or one of its ranks closes before the others have written theirs. An owner would have to announce each region that it enters.
+- It rewrites the file through a mapping, [whose stores cannot be counted](mended-save-still-counts-as-short.md).
+- A new meta leader has recorded the loss, and so does not know that the owner only overwrote.
+
+We rejected reporting only the losses that came after the `open`: a rank that starts after another has died would close a checkpoint without that rank's slice.
+
+**Test.** `testing/regressions/test_rewritten_losses.py`. `test_a_close_succeeds_once_a_lost_write_has_been_made_again` in `testing/regressions/test_short_saves.py` shows the first open case, and is expected to fail.

@@ -135,7 +135,6 @@ def rename_and_back(path: Path) -> None:
     path.rename(path.with_name("final")).rename(path)
 
 
-@known_issue("returning-host-fails-a-rewritten-file")
 def test_a_host_that_lost_writes_can_rename_the_file_once_another_has_rewritten_it(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")
@@ -146,7 +145,6 @@ def test_a_host_that_lost_writes_can_rename_the_file_once_another_has_rewritten_
     expect((outcome := attempt(rename_and_back, here)) is None, f"the rename gives {outcome!r}")
 
 
-@known_issue("returning-host-fails-a-rewritten-file")
 def test_a_host_that_lost_stores_does_not_mark_the_file_that_another_has_rewritten(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("file")

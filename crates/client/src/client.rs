@@ -407,9 +407,10 @@ impl Core {
         // A file whose writes were dropped earlier is no longer watched.
         for inode in self.sessions.all().iter().flat_map(|session| self.inodes.of(session.volume)) {
             let state = &mut inode.state.lock();
-            // Only a holder is told that the file has been deleted, and a rejoin gives up the hold.
+            // Only a holder is told that the file has been deleted, and a rejoin gives up the hold. Nobody is told that it has
+            // been rewritten.
             if state.has_error_to_report()
-                && !state.held
+                && (!state.held || inode.session.is_valid())
                 && self.check_running().is_ok()
                 && let Err(error) = self.acquire(&inode, state, meta::Want::Name, None)
             {

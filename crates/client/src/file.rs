@@ -125,7 +125,11 @@ impl Client {
             core.committing(inode, state, Core::sync)
         })?;
         let written = Vec::from_iter(written.into_inner().into_values());
-        for_each_in_parallel(&written, |inode| core.check_not_in_doubt(inode, &mut inode.state.lock()))?;
+        for_each_in_parallel(&written, |inode| {
+            let state = &mut inode.state.lock();
+            core.end_rewritten_losses(inode, state)?;
+            core.check_not_in_doubt(inode, state)
+        })?;
         core.check_no_error_to_report()
     }
 
@@ -174,6 +178,9 @@ impl Client {
         let file = self.core.handles.get(handle)?;
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
+        if file.check_writes(state).is_ok() {
+            self.core.end_rewritten_losses(inode, state)?;
+        }
         file.forget_refusal();
         self.core.update_loss_at_meta(inode, state);
         // Meta knows of this client's dropped writes too, and they must be reported only once.
@@ -409,6 +416,9 @@ impl Core {
         })?;
         self.report_refused_write(file, state)?;
         file.inode.withdraw_as_writer(state);
+        if file.check_writes(state).is_ok() {
+            self.end_rewritten_losses(&file.inode, state)?;
+        }
         self.update_loss_at_meta(&file.inode, state);
         file.check_safe(state)?;
         if covers_others && sync_at_meta(file, state, true)?.is_some() {

@@ -180,6 +180,7 @@ pub(crate) struct State {
     pub may_be_unreadable: bool,
     /// Meta must hear of the writes among these bytes, because the file lacks some that were refused.
     pub refused_span: Option<(u64, u64)>,
+    pub rewrites: Option<Box<crate::rewrites::Rewrites>>,
     /// The latest dropped writes that a sync on any host has reported.
     pub reported_loss: Serial,
     /// What a successor would know of the unsynced writes, the errors and the locks.
@@ -283,6 +284,7 @@ impl State {
             has_dropped_writes_at_meta: false,
             may_be_unreadable: false,
             refused_span: None,
+            rewrites: None,
             reported_loss: Serial::default(),
             records: InodeRecords::new(recovery),
         }
@@ -350,6 +352,11 @@ impl State {
             || !self.write_backs.is_empty()
     }
 
+    /// The latest failure has dropped writes that had already returned.
+    pub fn record_dropped_writes(&mut self) {
+        self.errors.record_dropped_writes(self.serial);
+    }
+
     /// Whether the inode must stay in the cache, even without a hold, for a later sync to report dropped writes.
     pub fn has_error_to_report(&self) -> bool {
         self.errors.has_unreported() && !self.unlinked
@@ -411,6 +418,9 @@ impl State {
         self.reported_loss = self.reported_loss.max(info.reported_loss);
         self.may_be_unreadable = info.is_unreadable;
         self.refused_span = info.refused_span;
+        if self.errors.record_renewal(info.renewed, info.serial) {
+            self.save();
+        }
         self.unlinked |= info.attributes.links == 0;
         self.target.clone_from(&info.target);
         self.attributes = self.merged(info.attributes);
@@ -583,6 +593,7 @@ mod tests {
             rewritten_size: 0,
             unconfirmed_from: None,
             only_appended_since: None,
+            renewed: Serial::default(),
             last_write: None,
         }
     }

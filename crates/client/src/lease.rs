@@ -325,7 +325,7 @@ impl Core {
             state.errors.lose();
         }
         if state.has_buffered_writes_at_risk() {
-            state.errors.record_dropped_writes();
+            state.record_dropped_writes();
         }
         if state.mode.epoch().is_some() {
             state.overtake_stores();
@@ -478,7 +478,7 @@ impl LeaseHolder for Core {
             state.overtake_stores();
             if !std::mem::take(&mut state.pending_appends).is_empty() {
                 state.errors.lose();
-                state.errors.record_dropped_writes();
+                state.record_dropped_writes();
                 state.save();
             }
         }

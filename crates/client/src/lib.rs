@@ -54,6 +54,7 @@ mod piece;
 mod proxy;
 mod read;
 mod recovery;
+mod rewrites;
 mod session;
 mod write;
 

@@ -142,7 +142,7 @@ impl Core {
             MappingReport::Settled => {}
             _ => mapper.must_withdraw = true,
         }
-        let operation = Operation::ReportMapping { inode: inode.id, report };
+        let operation = Operation::ReportMapping { inode: inode.id, report, lost_after: None };
         let outcome = Guard::unlocked(state, || {
             // The level comes with the table. Below it, there is no registration to inherit.
             inode.session.wait_for_table()?;

@@ -58,6 +58,7 @@ impl Metrics {
             | TestLock { .. }
             | ReportMapping { .. }
             | ReportRefusedWrite { .. }
+            | ReportRewrites { .. }
             | Release
             | ReportSize { .. }
             | ConfirmLocks { .. }

@@ -5,15 +5,15 @@
 //! - A handle that is open when writes are dropped, or when a lease or a lock is lost, fails from then on.
 //! - Dropped writes also leave an *unreported error* on the inode, because the writer may have exited or may never
 //!   check. Every call whose success implies that the file is intact (sync, close, rename and link) fails with this
-//!   error, through any handle. Only two calls clear it: a sync, which reports it, and a truncation to zero, which
-//!   makes it irrelevant. A close cannot clear it: the kernel also closes descriptors at `exec` and at exit, where the
+//!   error, through any handle. A sync clears it by reporting it. So does emptying or [rewriting](crate::rewrites) the file,
+//!   on any host, which makes it irrelevant. A close cannot clear it: the kernel also closes descriptors at `exec` and at exit, where the
 //!   result reaches nobody.
 //!
 //! A job cannot open its log again, so there is one exception. After a *passing* failure, which is a lost lease or the loss of
 //! nothing but appends, a handle's appends go on once it has reported the error.
 
 use catena_types::Moment;
-use catena_wire::meta::{self, Unsynced};
+use catena_wire::meta::{self, Serial, Unsynced};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -27,6 +27,8 @@ pub(crate) struct FileErrors {
     unreported: Option<Error>,
     /// When writes were last dropped. A predecessor's count as dropped at the takeover.
     dropped_at: Option<Moment>,
+    /// No write that `unreported` stands for was made under a later serial. `None` for a predecessor's, until meta has answered.
+    lost_after: Option<Serial>,
     /// What has been buffered since the file last had no unsynced write.
     at_risk: Option<Unsynced>,
     /// What `unreported` stands for.
@@ -61,6 +63,7 @@ impl FileErrors {
             latest,
             dropped_at: unreported.is_some().then(Moment::now),
             unreported,
+            lost_after: None,
             at_risk: log.may_lose_only_appends.then_some(Unsynced::Appends),
             has_lost_only_appends: log.has_lost_only_appends,
             is_latest_passing: log.is_latest_passing,
@@ -117,13 +120,26 @@ impl FileErrors {
         self.is_latest_passing
     }
 
-    /// Records that the latest failure dropped writes that had already returned.
-    pub fn record_dropped_writes(&mut self) {
+    /// Records that the latest failure dropped writes that had already returned. They were made before the client saw any serial
+    /// above `serial`, which is zero if it has seen none.
+    pub fn record_dropped_writes(&mut self, serial: Serial) {
+        let earlier = self.lost_after.filter(|_| self.has_unreported());
+        self.lost_after = (serial > Serial::default()).then(|| serial.max(earlier.unwrap_or(serial)));
         let are_appends = self.at_risk == Some(Unsynced::Appends);
         self.has_lost_only_appends = are_appends && (self.has_lost_only_appends || self.unreported.is_none());
         self.is_latest_passing |= self.has_lost_only_appends;
         self.unreported.clone_from(&self.latest);
         self.dropped_at = Some(Moment::now());
+    }
+
+    pub fn lost_after(&self) -> Option<Serial> {
+        self.lost_after
+    }
+
+    /// For meta's answer of this `serial`. Returns whether the unreported error has ended.
+    pub fn record_renewal(&mut self, renewed: Serial, serial: Serial) -> bool {
+        let lost_after = *self.lost_after.get_or_insert(Serial(serial.0.saturating_sub(1)));
+        self.unreported.take_if(|_| lost_after < renewed).is_some()
     }
 
     pub fn has_dropped_since(&self, earlier: &ErrorCounts) -> bool {
@@ -197,7 +213,7 @@ mod tests {
                 let parts = [errors.latest.clone(), errors.unreported.clone()];
                 errors = FileErrors::from_parts(errors.counts, parts, errors.log_facts());
                 errors.fail(Error::io("lost"));
-                errors.record_dropped_writes();
+                errors.record_dropped_writes(Serial(1));
                 errors.record_nothing_at_risk();
             }
             assert_eq!(

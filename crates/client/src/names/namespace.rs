@@ -461,6 +461,7 @@ impl Core {
         let mut state = inode.state.lock();
         let errors = state.errors.counts();
         self.committing(inode, &mut state, Self::sync)?;
+        self.end_rewritten_losses(inode, &mut state)?;
         state.errors.check_safe_since(&errors).inspect_err(|_| {
             // Meta refuses too, and makes the file unreadable.
             self.update_loss_at_meta(inode, &mut state);
@@ -496,6 +497,9 @@ impl Core {
     /// Meta checks the losses that it knows of in the rename itself. This client may have one that a sync on another host has cleared.
     fn check_own_losses_below(&self, directory: &Inode) -> Result<()> {
         let mut failed = self.inodes.of(directory.session.volume);
+        for inode in &failed {
+            self.ask_if_renewed(inode, &mut inode.state.lock())?;
+        }
         failed.retain(|it| it.state.lock().has_error_to_report());
         failed.iter().for_each(|it| self.update_loss_at_meta(it, &mut it.state.lock()));
         let failed = Vec::from_iter(failed.iter().map(|it| it.id));

@@ -393,6 +393,7 @@ impl Core {
                 inode.wait_while(state, |_| !inode.session.allows_pages())?;
             } else if !is_closed(state) {
                 state.write_backs.are_overtaken &= state.may_have_stores();
+                state.write_backs.overtaken_after = state.serial;
                 return Ok(());
             }
         }

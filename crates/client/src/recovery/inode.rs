@@ -207,7 +207,7 @@ impl State {
             let error = Error::io("the mount's process died before these writes were durable");
             tracing::warn!(inode = %self.id, "unsynced writes are lost: {error}");
             self.errors.fail(error);
-            self.errors.record_dropped_writes();
+            self.record_dropped_writes();
             self.stores.has_lost_predecessors_writes = true;
         }
         (self.records.file, self.records.log) = (Some(Box::new(saved)), log.map(Box::new));

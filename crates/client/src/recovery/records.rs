@@ -360,7 +360,7 @@ mod tests {
         errors.lose();
         errors.lose();
         errors.fail(Error::io("e"));
-        errors.record_dropped_writes();
+        errors.record_dropped_writes(Default::default());
         errors.record_reported();
         let counts = errors.counts();
 

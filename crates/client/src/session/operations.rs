@@ -84,6 +84,7 @@ pub fn is_programs_change(operation: &Operation) -> bool {
         | ReportOpens { .. }
         | ReportMapping { .. }
         | ReportRefusedWrite { .. }
+        | ReportRewrites { .. }
         | CheckLosses { .. }
         | ListLosses { .. }
         | CheckDoubts { .. }
@@ -128,6 +129,7 @@ pub fn changes_nothing(operation: &Operation) -> bool {
             | CheckReadersWait { .. }
             | ReportMapping { .. }
             | ReportRefusedWrite { .. }
+            | ReportRewrites { .. }
             | CheckLosses { .. }
             | ListLosses { .. }
             | GetXattr { .. }

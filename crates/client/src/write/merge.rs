@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use catena_os::thread;
 use catena_types::{Buffer, InodeId, Moment};
-use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, Want};
+use catena_wire::meta::{AfterCommit, LeaseMode, Operation, Reply, Serial, Want};
 use rustix::io::Errno;
 
 use super::{MAX_STEP_BYTES, owner, range_of};
@@ -66,6 +66,8 @@ pub(crate) struct WriteBacks {
     uncovered: u64,
     /// They are [overtaken](super::stores), as are any that the present pages still bring.
     pub are_overtaken: bool,
+    /// If so, the file's serial when their pages were last current.
+    pub overtaken_after: Serial,
     /// Counts the times that the queue has stopped being empty, or has [had its turn](Self::record_turn).
     round: u64,
     /// A thread is applying the first of the queue.
@@ -91,6 +93,10 @@ impl WriteBacks {
     /// Whether the kernel takes some pages for written that are only in the queue.
     pub fn has_unapplied_answers(&self) -> bool {
         self.applied < self.answered
+    }
+
+    pub fn overtaken_after(&self) -> Option<Serial> {
+        self.are_overtaken.then_some(self.overtaken_after)
     }
 
     /// From now on another host can write before the queued write-backs are applied.

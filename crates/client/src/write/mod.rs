@@ -302,6 +302,8 @@ struct Write<'caller> {
     resumes_a_log: bool,
     /// It is an append, whose answer has waited for the file's followers.
     is_announced: bool,
+    /// Present if the write may replace bytes that were lost.
+    rewrite: Option<crate::rewrites::Beginning>,
 }
 
 impl Write<'_> {
@@ -372,6 +374,7 @@ impl Core {
             has_asked_for_trim: false,
             resumes_a_log,
             is_announced: false,
+            rewrite: None,
         };
         let outcome = match self.attempt_until_written(state, &mut write) {
             // Some chunks have changed, and the others were waiting for another lease.
@@ -390,6 +393,10 @@ impl Core {
         let offset = outcome.map_err(|error| error.after_change_if(has_begun))?;
         let start = write.position.offset().and(position.offset()).unwrap_or(offset);
         let written = start..start.saturating_add(bytes.len() as u64);
+        // An append may not know its offset.
+        if let Some(began) = write.rewrite.filter(|_| write.position.offset().is_some()) {
+            state.record_rewrite(began, written.clone());
+        }
         let makes_good = state.refused_span.is_some_and(|span| span.0 < written.end && start < span.1);
         if write.must_commit || makes_good {
             self.committing(&file.inode, state, Self::sync).map_err(Error::after_partial_change)?;
@@ -410,7 +417,7 @@ impl Core {
     /// The lease may change during any wait, so an attempt that has waited returns `None`, and the next attempt checks
     /// the lease again.
     fn attempt_until_written(self: &Arc<Self>, state: &mut Guard<'_>, write: &mut Write) -> Result<u64> {
-        let file = write.file;
+        let (file, length) = (write.file, write.bytes.len());
         loop {
             if write.position.offset().is_none() {
                 self.become_appender(file, state)?;
@@ -425,6 +432,9 @@ impl Core {
             let unsynced = write.unsynced(state);
             self.lease_to_buffer(&file.inode, state, write.want, unsynced)?;
             write.check_errors(state)?;
+            if write.bytes.len() == length && !write.progress.has_begun() {
+                write.rewrite = state.begin_rewrite();
+            }
             if crate::lost_locks::check_caller_unlocking(state)? {
                 continue;
             }
@@ -531,8 +541,8 @@ impl Core {
             };
         }
         let (unsynced, is_append) = (write.unsynced(state), write.is_append(state));
-        if !state.may_buffer(unsynced) {
-            write.must_commit = owner::resume_writing(inode, state, unsynced)?;
+        if !state.may_buffer(unsynced, range.end) {
+            write.must_commit = owner::resume_writing(inode, state, unsynced, range.end)?;
             return Ok(None);
         }
         state.check_layout_has_room(&range)?;
@@ -557,7 +567,7 @@ impl Core {
         if crosses
             && !(self.prepare_to_cross_eof(inode, state, &range, &mut credit)?
                 && state.attributes.size == size
-                && state.may_buffer(unsynced))
+                && state.may_buffer(unsynced, range.end))
         {
             return Ok(None);
         }

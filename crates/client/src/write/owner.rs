@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use catena_types::{Epoch, Moment, Refusal};
 use catena_wire::meta::{
-    self, AfterCommit, Commit, LeaseMode, Operation, Reply, SetTime, Timestamp, Unsynced, Want,
+    self, AfterCommit, Commit, LeaseMode, Operation, Reply, Serial, SetTime, Timestamp, Unsynced, Want,
 };
 
 use super::dirty::Dirty;
@@ -31,9 +31,16 @@ impl State {
         self.owner.as_deref_mut().filter(|owner| owner.epoch == epoch)
     }
 
-    /// Whether this client owns the file, and meta knows that it may have such writes.
-    pub(super) fn may_buffer(&self, unsynced: Unsynced) -> bool {
-        self.owner.as_ref().is_some_and(|owner| owner.may_buffer >= unsynced)
+    /// Whether this client owns the file, and meta knows that it may have such writes, up to `end`.
+    pub(super) fn may_buffer(&self, unsynced: Unsynced, end: u64) -> bool {
+        let may_reach =
+            |owner: &Owner| owner.may_grow || unsynced == Unsynced::Nothing || self.is_overwrite(end);
+        self.owner.as_ref().is_some_and(|owner| owner.may_buffer >= unsynced && may_reach(owner))
+    }
+
+    /// Whether a write that ends there lies within the size of the owner's last commit.
+    fn is_overwrite(&self, end: u64) -> bool {
+        end <= self.attributes.size && self.owner.as_ref().is_some_and(|owner| !owner.has_longer_file)
     }
 
     /// Whether this owner must not give the file `size` bytes, because that would bring back truncated ones.
@@ -79,6 +86,7 @@ impl State {
             owner.unsynced_since.get_or_insert_with(Moment::now);
             owner.changes += 1;
             owner.has_grown |= grows;
+            owner.has_longer_file |= grows;
             owner.has_overwritten |= overwrites;
             owner.emptied.unbind(indexes(&(start..end)));
         }
@@ -400,8 +408,13 @@ impl Core {
         if !is_owner || size > catena_types::MAX_FILE_BYTES || (size <= state.attributes.size && !only_grow) {
             return Ok(false);
         }
-        // Only meta can clear the dropped writes of a file that is emptied, or trim a dirty tail.
-        if size == 0 || state.would_expose_dirty_tail(size) || state.missing_quota(&(size..size)).is_some() {
+        // Only meta can cut off dropped writes, or trim a dirty tail.
+        let cuts_loss = state.has_dropped_writes_at_meta && !only_grow;
+        if size == 0
+            || cuts_loss
+            || state.would_expose_dirty_tail(size)
+            || state.missing_quota(&(size..size)).is_some()
+        {
             return Ok(false);
         }
         let errors = state.errors.counts();
@@ -433,7 +446,13 @@ impl Core {
 
 /// Tells meta that an owner is about to have more unsynced writes. Returns whether the write must be committed before it
 /// returns instead. The caller must check its lease again afterwards.
-pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>, unsynced: Unsynced) -> Result<bool> {
+pub(super) fn resume_writing(
+    inode: &Inode,
+    state: &mut Guard<'_>,
+    unsynced: Unsynced,
+    end: u64,
+) -> Result<bool> {
+    let is_overwrite = state.is_overwrite(end);
     let owner = state.owner.as_mut().expect("the caller owns the file");
     // Meta must get this call after the commit, which would undo it.
     if owner.is_committing {
@@ -441,7 +460,7 @@ pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>, unsynced: Uns
     }
     owner.record_announced();
     let (epoch, seals) = (owner.epoch, owner.seals);
-    let operation = Operation::ResumeWriting { inode: inode.id, epoch, unsynced };
+    let operation = Operation::ResumeWriting { inode: inode.id, epoch, unsynced, is_overwrite };
     state.resuming_writers += 1;
     let answer = Guard::unlocked(state, || inode.session.call(operation));
     state.resuming_writers -= 1;
@@ -454,6 +473,7 @@ pub(super) fn resume_writing(inode: &Inode, state: &mut Guard<'_>, unsynced: Uns
                 owner.quota_grant = quota_grant;
             }
             owner.may_buffer = owner.may_buffer.max(unsynced);
+            owner.may_grow |= !is_overwrite;
         }
         (_, None) => {}
     }
@@ -476,16 +496,20 @@ fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<(
 
 /// Fails the open handles, and leaves the error for the next sync through any handle.
 pub(crate) fn record_dropped_writes(inode: &Inode, state: &mut State, error: Error) {
-    tracing::warn!(inode = %inode.id, "unsynced writes are lost: {error}");
-    record_failure(state, error);
-    state.errors.record_dropped_writes();
-    state.save();
+    record_dropped(inode, state, error, state.serial);
 }
 
 /// As [`record_dropped_writes`], for stores to a mapping, which no write has announced.
 pub(crate) fn record_dropped_stores(inode: &Inode, state: &mut State, error: Error) {
     state.errors.record_at_risk(Unsynced::Writes);
-    record_dropped_writes(inode, state, error);
+    record_dropped(inode, state, error, state.write_backs.overtaken_after().unwrap_or(state.serial));
+}
+
+fn record_dropped(inode: &Inode, state: &mut State, error: Error, made_after: Serial) {
+    tracing::warn!(inode = %inode.id, "unsynced writes are lost: {error}");
+    record_failure(state, error);
+    state.errors.record_dropped_writes(made_after);
+    state.save();
 }
 
 fn record_failure(state: &mut State, error: Error) {

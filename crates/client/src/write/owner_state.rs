@@ -35,6 +35,10 @@ pub(crate) struct Owner {
     pub unsynced_since: Option<Moment>,
     /// What meta knows may be buffered. Nothing more is, so that meta can tell what is dropped if this host is lost.
     pub(super) may_buffer: Unsynced,
+    /// Meta knows that those writes may lie past the size of the last commit.
+    pub(super) may_grow: bool,
+    /// The file is longer than at the last commit.
+    pub(super) has_longer_file: bool,
     /// Since when meta may think that something is buffered.
     pub may_buffer_since: Option<Moment>,
     /// The size or the allocated size has grown since the last commit.
@@ -79,6 +83,8 @@ impl Owner {
             outbox: Outbox::default(),
             unsynced_since: None,
             may_buffer: Unsynced::Nothing,
+            may_grow: false,
+            has_longer_file: false,
             may_buffer_since: None,
             has_grown: false,
             seals: 0,
@@ -117,6 +123,7 @@ impl Owner {
     /// For a commit or a proposal, from which meta concludes that there are no other writes.
     pub(super) fn stop_buffering(&mut self) {
         (self.may_buffer, self.may_buffer_since, self.seals) = (Unsynced::Nothing, None, self.seals + 1);
+        self.may_grow = false;
     }
 
     /// Whether losing the file now would drop writes, or leave it unknown whether they were committed.
@@ -151,7 +158,7 @@ impl Owner {
                 owes_stores: false,
             };
         }
-        self.has_grown = false;
+        (self.has_grown, self.has_longer_file) = (false, false);
         let modified = self.unsynced_since.take().map(|_| attributes.modified);
         let emptied = self.emptied.runs().iter().filter(|_| then != AfterCommit::Keep);
         let emptied = Vec::from_iter(emptied.map(|run| (run.indexes.start, run.indexes.end)));

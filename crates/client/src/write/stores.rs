@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use catena_types::{InodeId, Moment};
-use catena_wire::meta::{AfterCommit, LeaseMode, LockKind, MappingReport, Operation, Want};
+use catena_wire::meta::{AfterCommit, LeaseMode, LockKind, MappingReport, Operation, Serial, Want};
 use rustix::io::Errno;
 
 use crate::client::Core;
@@ -114,6 +114,9 @@ impl State {
 
     /// Another host may have written the file since its pages were read.
     pub fn overtake_stores(&mut self) {
+        if !self.write_backs.are_overtaken {
+            self.write_backs.overtaken_after = self.serial;
+        }
         self.write_backs.are_overtaken |= self.may_have_stores();
         self.drop_pages(true);
     }
@@ -309,7 +312,8 @@ impl Core {
                 false => MappingReport::ReportedLoss,
             };
             state.stores.is_updating_loss = true;
-            let outcome = Guard::unlocked(state, || self.report_mapping(inode, report));
+            let lost_after = state.errors.lost_after();
+            let outcome = Guard::unlocked(state, || self.report_on_stores(inode, report, lost_after));
             state.stores.is_updating_loss = false;
             inode.changed.notify_all();
             if outcome != Ok(true) {
@@ -321,11 +325,20 @@ impl Core {
 
     /// Returns false if the format level does not allow the report yet.
     pub fn report_mapping(&self, inode: &Inode, report: MappingReport) -> Result<bool> {
+        self.report_on_stores(inode, report, None)
+    }
+
+    fn report_on_stores(
+        &self,
+        inode: &Inode,
+        report: MappingReport,
+        lost_after: Option<Serial>,
+    ) -> Result<bool> {
         // The level comes with the table.
         inode.session.wait_for_table()?;
         let is_allowed = self.io.chunks.format_level().allows(report.feature());
         if is_allowed {
-            inode.session.call(Operation::ReportMapping { inode: inode.id, report })?;
+            inode.session.call(Operation::ReportMapping { inode: inode.id, report, lost_after })?;
         }
         Ok(is_allowed)
     }

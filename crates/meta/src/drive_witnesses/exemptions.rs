@@ -21,6 +21,8 @@ pub fn needs_witnesses(change: &Change, tree: &Tree) -> bool {
         | Change::Writer { present: false, .. }
         | Change::RangeLease { lease: None, .. }
         | Change::Garbage { garbage: None, .. } => false,
+        // The rewriting that ends a loss has waited for them already, and the loss itself need not.
+        Change::LossExtent { .. } => false,
         // It takes all the unsynced writes that it knows of for dropped.
         Change::SyncState { inode, state } => {
             let old = tree.sync_states.get(inode).copied().unwrap_or_default();

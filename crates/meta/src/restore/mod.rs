@@ -210,6 +210,7 @@ pub(crate) fn begin_anew(tree: &mut Tree, era: Era) {
         Default::default();
     tree.range_leases.clear();
     tree.early_appends.clear();
+    tree.loss_extents.clear();
     tree.silences.clear();
     tree.open_at_backup.clear();
     tree.latest_loss = None;

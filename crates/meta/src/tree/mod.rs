@@ -90,6 +90,7 @@ pub struct Tree {
     pub gap_ends: GapEnds,
     pub sync_states: SyncStates,
     pub flaws: BTreeMap<InodeId, Flaw>,
+    pub loss_extents: BTreeMap<InodeId, LossExtent>,
     pub mappers: BTreeMap<(InodeId, ClientId), Mapper>,
     pub preallocations: BTreeMap<InodeId, Preallocation>,
     pub locks: BTreeMap<InodeId, Vec<HeldLock>>,
@@ -187,6 +188,7 @@ impl Tree {
             }
             Change::Mapper { inode, client, mapper: None } => _ = self.mappers.remove(&(inode, client)),
             Change::Flaw { inode, flaw } => set(&mut self.flaws, inode, flaw),
+            Change::LossExtent { inode, extent } => set(&mut self.loss_extents, inode, extent),
             Change::LockedMapping { inode, state } => set(&mut self.locked_mappings, inode, state),
             Change::Session { client, state } => {
                 if state.is_none() {

@@ -165,6 +165,21 @@ pub enum Flaw {
     RefusedWrites(Vec<(u64, u64)>),
 }
 
+/// Where a file's dropped writes may be, and which losses have ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossExtent {
+    /// The next three fields apply only while this is the file's [`SyncState::dropped`].
+    pub dropped: Serial,
+    /// When bytes last went missing. Only later writes replace them.
+    pub since: Serial,
+    /// The starts and ends of the bytes that have been neither written again nor cut off.
+    pub missing: Vec<(u64, u64)>,
+    /// The writes that have replaced the other bytes were all made after this.
+    pub rewritten_from: Option<Serial>,
+    /// The file has no byte from before this, so no earlier loss counts.
+    pub renewed: Serial,
+}
+
 /// An advisory lock, and the client that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldLock {
@@ -427,6 +442,8 @@ pub enum Change {
     LatestLoss(LatestLoss),
     /// Those of a snapshot's omissions that lack dropped or refused writes, in order. Needs `Feature::StoredFlaws`.
     ShortMembers { id: u64, files: Option<Vec<InodeId>> },
+    /// Needs `Feature::StoredFlaws`.
+    LossExtent { inode: InodeId, extent: Option<LossExtent> },
 }
 
 /// When a volume last learned that files lack bytes.

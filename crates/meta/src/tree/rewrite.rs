@@ -216,6 +216,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&inode, flaw) in &tree.flaws {
         changes.push(Change::Flaw { inode, flaw: Some(flaw.clone()) });
     }
+    for (&inode, extent) in &tree.loss_extents {
+        changes.push(Change::LossExtent { inode, extent: Some(extent.clone()) });
+    }
     for (&inode, &state) in &tree.locked_mappings {
         changes.push(Change::LockedMapping { inode, state: Some(state) });
     }

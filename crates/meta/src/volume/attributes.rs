@@ -60,6 +60,9 @@ impl Volume {
             let (is_cut, preallocated) =
                 (size <= self.tree.inodes[&inode].record.size, self.quota_ledger.preallocated_to(inode));
             self.resize(inode, size)?;
+            if !changes.only_grow {
+                self.cut_loss(inode, size);
+            }
             if is_cut {
                 self.reduce_preallocation(inode, &(size..u64::MAX), size, preallocated);
             }

@@ -410,8 +410,8 @@ impl Volume {
                 self.record_loss_reported(*inode, *serial)?;
                 return Ok(Reply::Done);
             }
-            Operation::ResumeWriting { inode, epoch, unsynced } => {
-                let may_buffer = self.resume_writing(client, *inode, *epoch, *unsynced)?;
+            Operation::ResumeWriting { inode, epoch, unsynced, is_overwrite } => {
+                let may_buffer = self.resume_writing(client, *inode, *epoch, *unsynced, *is_overwrite)?;
                 if !may_buffer {
                     return Ok(Reply::WriteThrough);
                 }
@@ -431,12 +431,17 @@ impl Volume {
                 self.open(waiter, inode, purpose)?;
                 return self.acquire(waiter.context(), inode, Want::Name).map(reply);
             }
-            &Operation::ReportMapping { inode, report } => {
+            &Operation::ReportMapping { inode, report, lost_after } => {
                 // Its sender can hear of a new format level seconds before this server, and reports only once.
                 if !self.tree.format_level.allows(report.feature()) {
                     return Err(self.wait_for_time());
+                } else if lost_after.is_none_or(|serial| serial >= self.renewed(inode)) {
+                    self.record_mapping(inode, client, report);
                 }
-                self.record_mapping(inode, client, report);
+                return Ok(Reply::Done);
+            }
+            Operation::ReportRewrites { inode, began, ranges } => {
+                self.record_rewritten(*inode, *began, ranges);
                 return Ok(Reply::Done);
             }
             Operation::CheckLosses { directory, files } => {

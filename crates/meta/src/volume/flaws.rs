@@ -48,14 +48,23 @@ impl Volume {
         // These leases have ended on their hosts already.
         let expired = self.expired_mappers(inode);
         self.recall_unless(inode, Right::MODES, |_, holder| expired.contains(&holder))?;
-        self.record_refused_stores(inode);
+        self.set_unreadable(inode);
         Ok(())
     }
 
     /// Their host has the file to itself, and reports before it gives it up.
     pub(super) fn record_refused_stores(&mut self, inode: InodeId) {
+        self.record_dropped_stores(inode);
+        self.set_unreadable(inode);
+    }
+
+    /// Refused writes count as dropped from now on.
+    fn set_unreadable(&mut self, inode: InodeId) {
+        let refused_end = self.refused_span(inode).map(|(_, end)| end);
+        if refused_end.is_some() || self.unreported_loss(inode) < Unsynced::Writes {
+            self.record_missing(inode, 0..self.whole_file(inode).end.max(refused_end.unwrap_or(0)));
+        }
         if self.tree.file(inode).is_ok() {
-            self.record_dropped_stores(inode);
             self.set_flaw(inode, Some(Flaw::Unreadable));
         }
     }

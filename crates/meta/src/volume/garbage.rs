@@ -378,6 +378,7 @@ impl Volume {
         self.set_mapping_state(inode, None);
         self.truncate_gaps(inode, 0);
         self.forget_dropped_writes(inode);
+        self.forget_loss_extent(inode);
         self.forget_mappers(inode);
         if self.tree.snapshots.frozen_below.contains_key(&inode) {
             self.change(Change::FrozenBelow { inode, below: None });

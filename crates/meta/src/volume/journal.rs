@@ -59,6 +59,7 @@ impl Journal {
             | Change::Proposal { inode, .. }
             | Change::SyncState { inode, .. }
             | Change::Flaw { inode, .. }
+            | Change::LossExtent { inode, .. }
             | Change::Snapshot { snapshot: Some(Snapshot { root: inode, .. }), .. }
             | Change::Writer { inode, .. } => {
                 let before = || tree.inodes.get(&inode).map(|stored| stored.record.clone());

@@ -83,6 +83,8 @@ pub struct Hold {
     pub long_write_report: u64,
     /// This leader has made the client the owner, and has allowed it no buffered write yet.
     pub is_new_owner: bool,
+    /// Since its last commit, the owner has been allowed to buffer only writes within the file's size.
+    pub only_overwrites: bool,
 }
 
 impl Hold {
@@ -91,8 +93,8 @@ impl Hold {
     pub fn expire(&mut self, may_have_stores: bool) {
         let mode = if self.mode.epoch().is_some() || may_have_stores { self.mode } else { LeaseMode::None };
         let mode_granted = if mode == LeaseMode::Cached { self.mode_granted } else { Serial::default() };
-        let Self { owes_stores, is_new_owner, .. } = *self;
-        *self = Self { mode, mode_granted, owes_stores, is_new_owner, ..Self::default() };
+        let Self { owes_stores, is_new_owner, only_overwrites, .. } = *self;
+        *self = Self { mode, mode_granted, owes_stores, is_new_owner, only_overwrites, ..Self::default() };
     }
 
     pub fn end_mode(&mut self) {

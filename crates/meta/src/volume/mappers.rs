@@ -90,6 +90,11 @@ impl Volume {
         mappers.filter(|&(&(_, client), it)| it.is_unsettled || self.is_absent(client)).map(|(key, _)| key.0)
     }
 
+    /// Whether a mapper may yet report stores that it has dropped.
+    pub(super) fn has_stores_in_doubt(&self, inode: InodeId) -> bool {
+        self.mappers_of(inode).any(|(client, mapper)| mapper.is_unsettled || self.is_absent(client))
+    }
+
     pub(super) fn files_with_lost_mappers(&self) -> impl Iterator<Item = InodeId> {
         self.tree.mappers.keys().filter(|&&(_, client)| self.is_lost(client)).map(|&(inode, _)| inode)
     }

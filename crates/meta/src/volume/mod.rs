@@ -35,6 +35,7 @@
 mod access;
 mod appends;
 mod attributes;
+mod byte_ranges;
 mod calls;
 mod capacity;
 mod contention;
@@ -71,6 +72,7 @@ mod quota;
 mod range_index;
 mod range_leases;
 mod refused_writes;
+mod rewrites;
 mod room;
 mod searches;
 mod sessions;

@@ -2,7 +2,7 @@
 //!
 //! Writes that are not durable are with an owner, under a range lease, or in the file's backlog. The call waits for
 //! each of these. If their writer is lost or abandons them instead, the file has *dropped writes* until a sync has
-//! reported that, or the file is emptied. Every other descriptor that is open at that report makes one report too.
+//! reported that, or the file is emptied or [rewritten](super::rewrites). Every other descriptor that is open at that report makes one report too.
 //!
 //! An *appender* is a client with a descriptor that appends to the file. While there is one, no write that has returned
 //! is only on another client, so the death of one of a log's writers leaves nothing to report to the others. The same holds
@@ -14,11 +14,14 @@
 //! With [`Feature::StoredSyncStates`] all this is in the tree. Without, it is only in the leader's memory: a new leader
 //! knows of no dropped writes, and counts every owner as having unsynced writes.
 
+use std::ops::Range;
+
 use catena_types::{ClientId, Epoch, Feature, InodeId};
 use catena_wire::meta::{Claim, Error, LeaseMode, Serial, Unsynced};
 
 use super::access::is_guest;
 use super::leases::Right;
+use super::rewrites::ANYWHERE;
 use super::waiters::Waiter;
 use super::{Attempt, Volume};
 use crate::tree::{Change, SyncState};
@@ -182,15 +185,19 @@ impl Volume {
         inode: InodeId,
         epoch: Epoch,
         unsynced: Unsynced,
+        is_overwrite: bool,
     ) -> Result<bool, Error> {
         if self.leases.get(inode, client).is_none_or(|hold| hold.mode != LeaseMode::Owned(epoch)) {
             return Err(Error::Recalled);
         } else if self.may_have_other_writer(inode, client) {
             return Ok(false);
         }
-        let unsynced = unsynced.max(self.unsynced_of(inode, client));
-        self.edit_sync_state(inode, |state| state.unsynced = unsynced);
-        self.edit_hold(inode, client, |hold| hold.is_new_owner = false);
+        let earlier = self.unsynced_of(inode, client);
+        self.edit_sync_state(inode, |state| state.unsynced = unsynced.max(earlier));
+        self.edit_hold(inode, client, |hold| {
+            hold.is_new_owner = false;
+            hold.only_overwrites = is_overwrite && (hold.only_overwrites || earlier == Unsynced::Nothing);
+        });
         Ok(true)
     }
 
@@ -211,7 +218,7 @@ impl Volume {
     /// For a writer whose mode is about to end. Whatever it has not published by now is dropped.
     pub(super) fn record_writer_leaving(&mut self, inode: InodeId, client: ClientId, abandoned: bool) {
         if abandoned || self.has_range_lease(inode, client) {
-            self.record_dropped(inode, self.unsynced_of(inode, client));
+            self.record_dropped_in(inode, self.unsynced_of(inode, client), self.bytes_at_risk(inode, client));
         }
         if abandoned {
             self.spoil_if_updating(inode, client);
@@ -244,10 +251,12 @@ impl Volume {
     }
 
     pub(super) fn record_dropped(&mut self, inode: InodeId, lost: Unsynced) {
+        self.record_dropped_in(inode, lost, ANYWHERE);
+    }
+
+    fn record_dropped_in(&mut self, inode: InodeId, lost: Unsynced, bytes: Range<u64>) {
         if lost > Unsynced::Nothing && self.tree.file(inode).is_ok() {
-            let serial = self.next_serial();
-            self.classify_loss(inode, lost, serial);
-            self.edit_sync_state(inode, |state| state.dropped = Some(serial));
+            self.begin_loss(inode, lost, bytes);
             // An overwrite may have reached its chain, although no commit has brought its time.
             self.grow(inode, 0);
         }
@@ -255,12 +264,35 @@ impl Volume {
 
     /// For stores that a client has dropped. They never reached a chain, so the file's times stay as they are.
     pub(super) fn record_dropped_stores(&mut self, inode: InodeId) {
-        if self.tree.file(inode).is_ok() && self.unreported_loss(inode) < Unsynced::Writes {
-            let serial = self.next_serial();
-            self.classify_loss(inode, Unsynced::Writes, serial);
-            self.edit_sync_state(inode, |state| state.dropped = Some(serial));
-            self.tell_holders_of_loss(inode);
+        self.record_missing(inode, self.whole_file(inode));
+    }
+
+    /// A loss that is on record keeps its serial, so that the sync which is reporting it clears these bytes too.
+    pub(super) fn record_missing(&mut self, inode: InodeId, bytes: Range<u64>) {
+        match self.sync_state(inode).dropped.filter(|_| self.unreported_loss(inode) == Unsynced::Writes) {
+            _ if self.tree.file(inode).is_err() => {}
+            Some(dropped) => self.extend_loss(inode, bytes, dropped),
+            None => {
+                self.begin_loss(inode, Unsynced::Writes, bytes);
+                self.tell_holders_of_loss(inode);
+            }
         }
+    }
+
+    fn begin_loss(&mut self, inode: InodeId, lost: Unsynced, bytes: Range<u64>) {
+        let serial = self.next_serial();
+        self.classify_loss(inode, lost, serial);
+        self.extend_loss(inode, bytes, serial);
+        self.edit_sync_state(inode, |state| state.dropped = Some(serial));
+    }
+
+    /// For a loss whose bytes have all been replaced. No descriptor need report it.
+    pub(super) fn end_loss(&mut self, inode: InodeId) {
+        self.edit_sync_state(inode, |state| state.dropped = None);
+        if !self.ends_short(inode) {
+            self.set_flaw(inode, None);
+        }
+        self.forget_reports_if_intact(inode);
     }
 
     /// A host that has a lease on the file syncs without asking meta, and learns of dropped writes from its next grant.

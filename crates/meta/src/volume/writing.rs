@@ -373,6 +373,7 @@ impl Volume {
             self.check_quota_to_copy(inode, size)?;
         }
         if size == 0 {
+            self.record_emptied(inode);
             self.forget_dropped_writes(inode);
             self.forget_lost_mappers(inode);
         }

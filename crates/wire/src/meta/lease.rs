@@ -189,6 +189,10 @@ pub struct InodeInfo {
     pub refused_span: Option<(u64, u64)>,
     /// Since this serial, the file's bytes have been changed only by appends. Since protocol version 12.
     pub only_appended_since: Option<Serial>,
+    /// The file was emptied or wholly rewritten after this serial, so writes that a client dropped before it saw this one no
+    /// longer count. Since protocol version 12.
+    #[serde(default)]
+    pub renewed: Serial,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

@@ -82,6 +82,8 @@ pub const MAX_DIRECT_APPEND_BYTES: u64 = 16 << 30;
 pub const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// The most claims or releases to put in one request.
 pub const MAX_PAGE_ITEMS: usize = 16_384;
+/// In one [`Operation::ReportRewrites`].
+pub const MAX_REWRITTEN_RANGES: usize = 1024;
 /// The most [`Join::predecessors`] that meta accepts.
 pub const MAX_PREDECESSORS: usize = 1024;
 
@@ -783,6 +785,9 @@ pub enum Operation {
         epoch: Epoch,
         /// What the owner may buffer from now on.
         unsynced: Unsynced,
+        /// It will ask again before it buffers a byte past the size of its last commit. Since protocol version 12.
+        #[serde(default)]
+        is_overwrite: bool,
     },
     /// Answers a [`Notice::QueryLocks`].
     ConfirmLocks {
@@ -884,6 +889,9 @@ pub enum Operation {
         inode: InodeId,
         /// What the client has seen.
         report: MappingReport,
+        /// For a report of dropped stores: the file's latest serial that the client had seen when they were made. The report is
+        /// ignored if the file has been [renewed](InodeInfo::renewed) since. Since protocol version 12.
+        lost_after: Option<Serial>,
     },
     /// Syncs and fails as a rename would, and also reports these files if they are below the directory. Since protocol version 10.
     CheckLosses {
@@ -943,6 +951,15 @@ pub enum Operation {
         start: u64,
         /// On the contrary, these bytes have just been written.
         is_made_good: bool,
+    },
+    /// Bytes of a file with dropped writes have been written again, and are durable. Needs `Feature::StoredFlaws`.
+    ReportRewrites {
+        /// The file that was written.
+        inode: InodeId,
+        /// The writes were made after the client had seen this serial. They do not replace any that were lost later.
+        began: Serial,
+        /// Their starts and ends, at most [`MAX_REWRITTEN_RANGES`].
+        ranges: Vec<(u64, u64)>,
     },
 }
 

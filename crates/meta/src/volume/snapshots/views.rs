@@ -98,6 +98,7 @@ impl Volume {
             has_dropped_writes: false,
             is_unreadable: false,
             refused_span: None,
+            renewed: Serial::default(),
             reported_loss: Default::default(),
             is_followed: false,
             is_dense: self.tree.is_dense_view(&view),

@@ -316,7 +316,12 @@ fn a_guest_cannot_stop_an_owner_from_buffering_by_claiming_to_append() {
     };
     let Some(Err(Error::Rejoin { floor })) = rig.post_as_guest(join(None)) else { panic!() };
     rig.post_as_guest(join(Some(floor))).unwrap().unwrap();
-    let resume = Operation::ResumeWriting { inode, epoch, unsynced: catena_wire::meta::Unsynced::Writes };
+    let resume = Operation::ResumeWriting {
+        inode,
+        epoch,
+        unsynced: catena_wire::meta::Unsynced::Writes,
+        is_overwrite: false,
+    };
     assert_eq!(rig.call(B, resume), Ok(Reply::Done));
 }
 

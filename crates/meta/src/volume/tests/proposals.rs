@@ -82,7 +82,11 @@ fn a_directorys_rename_decides_the_proposals_below_it() {
         let new = NewInode { wants_ownership: true, ..new_inode(Kind::File) };
         let owned = rig.info(A, create(draft, "shard", new));
         let (inode, epoch) = (owned.inode, mode(&owned).epoch().unwrap());
-        rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }).unwrap();
+        rig.call(
+            A,
+            Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes, is_overwrite: false },
+        )
+        .unwrap();
         let proposal = Proposal { epoch, chain: CHAIN, size: SIZE, modified: Timestamp::default() };
         rig.call(A, Operation::Propose { inode, proposal }).unwrap();
         rig.peer(A).behaviour = Behaviour::Silent;

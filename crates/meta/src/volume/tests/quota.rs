@@ -207,7 +207,12 @@ fn an_idle_owner_learns_of_a_quota_before_it_writes_again() {
     rig.call(A, commit(&file, 9 * MIB, AfterCommit::Keep)).unwrap();
     rig.limit(QuotaLimit::Bytes(Some(MIB)));
     let (inode, epoch) = (file.inode, mode(&file).epoch().unwrap());
-    let resume = Operation::ResumeWriting { inode, epoch, unsynced: catena_wire::meta::Unsynced::Writes };
+    let resume = Operation::ResumeWriting {
+        inode,
+        epoch,
+        unsynced: catena_wire::meta::Unsynced::Writes,
+        is_overwrite: false,
+    };
     assert_eq!(rig.call(A, resume), Ok(Reply::QuotaGrant(9 * MIB)));
 }
 

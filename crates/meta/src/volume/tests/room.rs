@@ -125,7 +125,10 @@ fn with_plenty_of_room_the_files_of_a_checkpoint_need_no_request() {
     for rank in 0..24_000 {
         let info = rig.make_owned(A, &rank.to_string());
         let (inode, epoch) = (info.inode, mode(&info).epoch().unwrap());
-        let reply = rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes });
+        let reply = rig.call(
+            A,
+            Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes, is_overwrite: false },
+        );
         assert_eq!(reply, Ok(Reply::QuotaGrant(4096 * MIB)));
     }
     assert!(fill(1 << 50, 30, 400).iter().all(|writer| writer.requests == 1));

@@ -291,7 +291,11 @@ fn a_release_that_drops_writes_is_answered_only_once_the_next_leader_would_know(
         let mut rig = rig_that_stores_sync_states();
         let info = rig.make_owned(A, "checkpoint");
         let (inode, epoch) = (info.inode, info.grant.unwrap().0.epoch().unwrap());
-        rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }).unwrap();
+        rig.call(
+            A,
+            Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes, is_overwrite: false },
+        )
+        .unwrap();
         rig.store_is_up = store_is_up;
         let release = Release {
             inode,
@@ -322,7 +326,8 @@ fn a_release_that_drops_writes_counts_even_if_a_grant_has_overtaken_it() {
     let mut rig = rig_that_stores_sync_states();
     let info = rig.make_owned(A, "checkpoint");
     let (inode, epoch) = (info.inode, mode(&info).epoch().unwrap());
-    rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }).unwrap();
+    rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes, is_overwrite: false })
+        .unwrap();
     rig.info(A, acquire(inode, Want::Write));
     let release = Release {
         inode,
@@ -341,7 +346,8 @@ fn a_release_that_drops_writes_counts_even_if_a_grant_has_overtaken_it() {
     // A late copy says nothing about the next ownership.
     rig.call(B, truncate(inode, 0)).unwrap();
     let epoch = mode(&rig.info(A, acquire(inode, Want::Own))).epoch().unwrap();
-    rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }).unwrap();
+    rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes, is_overwrite: false })
+        .unwrap();
     rig.release(A, release);
     assert!(!has_dropped_writes(&mut rig, inode));
 }
@@ -362,7 +368,7 @@ fn ends_beside_a_busy_writer(rig: &mut Rig, call: Operation, files: &[InodeId], 
             let is_leased = rig.volume.tree.is_leased(inode, leased.start);
             let next = match mode(&info) {
                 LeaseMode::Owned(epoch) => {
-                    Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }
+                    Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes, is_overwrite: false }
                 }
                 LeaseMode::SharedWrite(epoch) if !is_leased => {
                     Operation::LeaseRange { inode, epoch, needed: leased.clone(), ahead: 0 }
@@ -445,7 +451,11 @@ fn make_unsynced(rig: &mut Rig, client: ClientId, parent: InodeId, name: &str) -
     let file =
         rig.info(client, create(parent, name, NewInode { wants_ownership: true, ..new_inode(Kind::File) }));
     let (inode, epoch) = (file.inode, mode(&file).epoch().unwrap());
-    rig.call(client, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }).unwrap();
+    rig.call(
+        client,
+        Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes, is_overwrite: false },
+    )
+    .unwrap();
     inode
 }
 
@@ -527,4 +537,48 @@ fn a_search_finds_a_file_that_is_moved_to_where_it_has_been() {
     assert!(
         rig.peer(C).notices.iter().any(|it| matches!(it, Notice::Recall(recall) if recall.inode == shard))
     );
+}
+
+/// A has a file of ten bytes, announces these writes, and is lost.
+fn file_with_loss(rig: &mut Rig, are_overwrites: &[bool]) -> InodeId {
+    let info = rig.make_owned(A, "checkpoint");
+    let (inode, epoch) = (info.inode, mode(&info).epoch().unwrap());
+    rig.call(A, commit(&info, 10, AfterCommit::Keep)).unwrap();
+    for &is_overwrite in are_overwrites {
+        rig.call(A, Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes, is_overwrite })
+            .unwrap();
+    }
+    expire(rig, A);
+    assert!(has_dropped_writes(rig, inode));
+    inode
+}
+
+#[test]
+fn rewriting_a_file_ends_its_loss_only_if_the_lost_writes_lay_within_it() {
+    for (are_overwrites, ends) in [([true, true], true), ([true, false], false), ([false, true], false)] {
+        let mut rig = rig_that_stores_sync_states();
+        let inode = file_with_loss(&mut rig, &are_overwrites);
+        let began = rig.info(B, acquire(inode, Want::Name)).serial;
+        rig.call(B, Operation::ReportRewrites { inode, began, ranges: vec![(0, 10)] }).unwrap();
+        assert_eq!(has_dropped_writes(&mut rig, inode), !ends, "{are_overwrites:?}");
+    }
+}
+
+#[test]
+fn a_rewrite_replaces_only_the_stores_that_were_lost_before_it() {
+    let mut rig = rig_that_stores_sync_states();
+    let inode = file_with_loss(&mut rig, &[true]);
+    let report = catena_wire::meta::MappingReport::UnreportedLoss;
+    let lose_stores = |after| Operation::ReportMapping { inode, report, lost_after: Some(after) };
+    let rewrite = |began| Operation::ReportRewrites { inode, began, ranges: vec![(0, 10)] };
+    let early = rig.info(B, acquire(inode, Want::Name)).serial;
+    rig.call(C, lose_stores(early)).unwrap();
+    rig.call(B, rewrite(early)).unwrap();
+    assert!(has_dropped_writes(&mut rig, inode));
+    let late = rig.info(B, acquire(inode, Want::Name)).serial;
+    rig.call(B, rewrite(late)).unwrap();
+    for (after, counts) in [(early, false), (late, true)] {
+        rig.call(C, lose_stores(after)).unwrap();
+        assert_eq!(has_dropped_writes(&mut rig, inode), counts);
+    }
 }

@@ -107,7 +107,7 @@ impl Client {
         let operation = match known.mode {
             LeaseMode::Owned(epoch) if !is_committing && self.random.random_ratio(3, 4) => {
                 descriptors.resuming.insert(inode, self.sequence + 1);
-                Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes }
+                Operation::ResumeWriting { inode, epoch, unsynced: Unsynced::Writes, is_overwrite: false }
             }
             _ if descriptors.open.remove(&inode).is_some() => {
                 Operation::SetWriter { inode, is_writer: false, report: descriptors.next_report() }
