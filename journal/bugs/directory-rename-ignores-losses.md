@@ -36,9 +36,11 @@ No way to save it has been built. A registration that is not durable before the 
 Telling a file's readers of each expiry would have cost a recall of them all. So a host with only a cached lease now asks meta at each `fsync`, which is one round trip.
 A sync makes other hosts drop the pages that they have mapped for writing, unless all concerned seem only to read. It waits until a dead mapper has expired.
 
-**Still open.** A `close` does not ask the mappers, nor does the sync of a host that is writing the file. That was built: an owner's grant said that a mapper was lost. But every overwrite beside a frozen or cut-off mapper then failed its `fsync`,
-although it might have replaced the very bytes at risk, and meta does not know which those are. It was taken out.
-A host that stores to its own mapping counts as writing. At first it did not, and the random fault test found each survivor's `msync` failing after another mapper's death.
+**Another writer's sync and `close`** at first ignored a lost mapper, since that writer may be saving the file anew. Now that [rewriting ends a loss](close-reports-a-loss-that-was-rewritten.md), meta records the stores as dropped before it lets another host write or resize the file.
+So a partial overwrite beside a dead or cut-off mapper fails one `fsync`, and each `close` before that, even if the mapper had synced its stores.
+
+**Still open.** A host that only stores to its own mapping is not told by its `msync`, `fsync` or `close`. That was built, and the random fault test found each survivor's `msync` failing after another mapper's death, although that mapper had synced.
+Such a host can never end the loss by rewriting, and the kernel sends the same request for an `msync` of its own page as for an `fsync`. Its rename or link of the file does fail.
 
 **Test.** `test_a_directorys_rename_reports_another_hosts_dropped_stores`, `test_another_hosts_sync_or_rename_reports_dropped_stores` and `test_a_directorys_rename_fails_until_the_loss_below_it_is_cleared` in `testing/regressions/test_silent_hosts.py`.
-`testing/regressions/test_unsaved_stores.py` has those of mappings. `test_a_writers_sync_reports_a_dead_hosts_stores` there shows what is open.
+`testing/regressions/test_unsaved_stores.py` has those of mappings. `test_a_mappers_sync_reports_a_dead_hosts_stores` there shows what is open.

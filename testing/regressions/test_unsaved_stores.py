@@ -100,12 +100,29 @@ def test_a_sync_reports_a_dead_hosts_stores(lab: Lab) -> None:
         expect(attempt(os.fsync, shard) is None, f"the second sync of the {name} file fails")
 
 
+def test_a_writers_sync_or_close_reports_a_dead_hosts_stores_unless_it_has_replaced_them(lab: Lab) -> None:
+    lab.up()
+    for name in "sync", "close", "cut", "rewrite":
+        mapped_shard(lab, name, is_old=name == "close")
+    lab.kill("mount-0")
+    shards = {name: opened(lab.path(1, f"{name}/shard")) for name in ("sync", "close", "cut", "rewrite")}
+    for name in "sync", "close":
+        os.pwrite(shards[name], b"tail", 9)
+    os.ftruncate(shards["cut"], 9)
+    os.pwrite(shards["rewrite"], b"n" * PAGE, 0)
+    outcomes = {name: attempt(os.fsync if name == "sync" else os.close, it) for name, it in shards.items()}
+    outcomes["rename"] = attempt(os.rename, lab.path(1, "rewrite"), lab.path(1, "final"))
+    failed = {name: is_eio(outcome) for name, outcome in outcomes.items() if outcome is not None}
+    expect(failed == {"sync": True, "close": True, "cut": True}, f"the calls give {outcomes}")
+
+
 @known_issue("directory-rename-ignores-losses")
-def test_a_writers_sync_reports_a_dead_hosts_stores(lab: Lab) -> None:
+def test_a_mappers_sync_reports_a_dead_hosts_stores(lab: Lab) -> None:
     lab.up()
     mapped_shard(lab, "draft")
+    own = Mapping(shard := opened(lab.path(1, "draft/shard")), PAGE)
     lab.kill("mount-0")
-    os.pwrite(shard := opened(lab.path(1, "draft/shard")), b"tail", 9)
+    own.store(8, b"own")
     expect(is_eio(synced := attempt(os.fsync, shard)), f"the sync gives {synced}")
 
 

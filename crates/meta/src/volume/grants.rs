@@ -277,6 +277,9 @@ impl Volume {
     fn wanted_mode(&mut self, context: CallContext, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
         let client = context.client;
         self.tree.file(inode)?;
+        if matches!(want, Want::Write | Want::WriteSlice | Want::Own) {
+            self.give_up_lost_stores(inode);
+        }
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         let enough = match hold.mode {
             LeaseMode::None => false,

@@ -11,7 +11,9 @@
 //! | Yes | Dropped writes | The file is incomplete |
 //! | No | One of them fails once, and the file stays readable | Nothing |
 //!
-//! A close does not ask the mappers, nor does the sync of a host that is writing the file. That host may be saving it anew.
+//! A close does not ask the mappers, nor does the sync of a host that is writing the file. Its lease has overtaken their stores already, and
+//! lost ones went on record before it was granted, so that the host can [end the loss](super::rewrites) by saving the file anew.
+//! That is not done for a lease that only writes stores back, which can end no loss.
 
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Claim, Serial};
@@ -57,10 +59,7 @@ impl Volume {
         if !self.has_mappers(inode) {
             return Ok(());
         }
-        if self.lost_mappers(inode).any(|(_, it)| it.expects_stores) {
-            self.forget_lost_mappers(inode);
-            self.record_dropped_stores(inode);
-        }
+        self.give_up_lost_stores(inode);
         // Each of a data set's many readers may flush its own mapping.
         let own = syncer.and_then(|syncer| self.tree.mappers.get(&(inode, syncer)));
         let is_loader = own.is_some_and(|it| !it.expects_stores);
@@ -77,6 +76,14 @@ impl Volume {
         self.recall_unless(inode, &[Right::Cached, Right::Owned], may_keep)?;
         // A mapper that had only a cached lease has given it up with a request to write its stores back.
         if self.waiters.with_stores(inode).is_empty() { Ok(()) } else { Err(AttemptError::Wait(inode)) }
+    }
+
+    /// Records the stores of lost mappers as dropped. Call before the file is changed or vouched for.
+    pub(super) fn give_up_lost_stores(&mut self, inode: InodeId) {
+        if self.lost_mappers(inode).any(|(_, it)| it.expects_stores) {
+            self.forget_lost_mappers(inode);
+            self.record_dropped_stores(inode);
+        }
     }
 
     /// Call after [`Self::collect_stores`]. Whether a mapper that expected no stores is lost.
