@@ -15,6 +15,7 @@ from harness import (
     attempt,
     eventually,
     expect,
+    in_thread,
     known_issue,
     read_file,
     summary,
@@ -357,16 +358,57 @@ def test_appends_do_not_make_a_refused_header_good(lab: Lab) -> None:
     expect(is_eio(outcome := attempt(os.rename, here, beside(here))), f"the rename gives {outcome}")
 
 
-@known_issue("mended-save-still-counts-as-short")
+def refuse_first_write(lab: Lab, path: Path, offset: int = 0) -> int:
+    """Gives the refused descriptor. There is room again afterwards."""
+    lab.admin("quota", "--volume", 0, "--bytes", 1)
+    refused = os.open(path, os.O_WRONLY | os.O_CREAT)
+    assert attempt(os.pwrite, refused, bytes(MIB), offset).errno == errno.EDQUOT
+    lab.admin("quota", "--volume", 0, "--bytes", 8 * QUOTA)
+    return refused
+
+
 def test_a_save_that_was_made_again_before_the_refused_descriptor_closed_is_published(lab: Lab) -> None:
     lab.up()
-    draft = lab.path(0, "draft")
-    lab.admin("quota", "--volume", 0, "--bytes", 1)
-    refused = os.open(draft, os.O_WRONLY | os.O_CREAT)
-    assert attempt(os.write, refused, bytes(MIB)).errno == errno.EDQUOT
-    set_quota(lab)
-    write_file(draft, bytes(MIB))
-    os.close(refused)
+    # The host that saves again, the offset if it does not empty the file, and how much it writes.
+    cases = {"emptied": (0, None, MIB), "here": (0, 0, MIB), "there": (1, 0, MIB), "short": (1, 0, MIB - 1)}
+    outcomes = {}
+    for name, (host, offset, length) in cases.items():
+        refused = refuse_first_write(lab, draft := lab.path(0, name))
+        write_file(lab.path(host, name), bytes(length), offset)
+        os.close(refused)
+        outcomes[name] = attempt(os.rename, draft, beside(draft))
+    expect(is_eio(outcomes.pop("short")), "the short file is published")
+    expect(set(outcomes.values()) == {None}, f"the renames give {outcomes}")
+
+
+def test_a_host_that_was_already_writing_the_file_makes_a_refused_write_good(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("draft")
+    write_file(here, bytes(MIB))
+    ranks, done = [opened(here), opened(there)], lab.scratch / "done"
+
+    def keep_writing(rank: int) -> None:
+        while not done.exists():
+            attempt(os.pwrite, rank, b"busy", 0)
+
+    writers = [in_thread(keep_writing, rank) for rank in ranks]
+    os.close(refuse_first_write(lab, here, SLICE))
+    os.pwrite(ranks[1], bytes(MIB), SLICE)
+    done.touch()
+    for writer, rank in zip(writers, ranks, strict=True):
+        writer.result()
+        os.pwrite(rank, b"last", 0)
+        os.close(rank)
+    expect((outcome := attempt(os.rename, here, beside(here))) is None, f"the rename gives {outcome}")
+
+
+@known_issue("mended-save-still-counts-as-short")
+def test_a_refused_write_is_made_good_through_a_mapping(lab: Lab) -> None:
+    lab.up()
+    os.close(refuse_first_write(lab, draft := lab.path(0, "draft")))
+    os.ftruncate(file := opened(draft), MIB)
+    (mapping := Mapping(file, MIB)).store(0, b"s" * MIB)
+    mapping.sync()
     expect((outcome := attempt(os.rename, draft, beside(draft))) is None, f"the rename gives {outcome}")
 
 

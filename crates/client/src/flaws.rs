@@ -12,7 +12,7 @@ use catena_wire::meta::{Operation, Want};
 
 use crate::client::Core;
 use crate::handle::table::OpenFile;
-use crate::inode::{Guard, Inode};
+use crate::inode::{Guard, Inode, State};
 use crate::{Client, Error, Handle, Result};
 
 impl Client {
@@ -40,28 +40,67 @@ impl Core {
         Ok(())
     }
 
+    /// For a write that has failed. A log has no end that it could fall short of. The file must be unlocked.
+    pub fn note_refusal(&self, file: &OpenFile, error: &Error, bytes: Range<u64>) {
+        if !error.is_lack_of_room() || file.is_appender() {
+            return;
+        }
+        let bytes = self.handles.record_refusal(file, bytes);
+        if self.stores_flaws() {
+            *file.is_refusal_watched.lock() = Some(false);
+            let is_watched = watch(file, &bytes).is_ok();
+            *file.is_refusal_watched.lock() = Some(is_watched);
+            widen(&mut file.inode.state.lock().watched_span, &bytes);
+        }
+    }
+
     /// For a `close`, once the handle's writes are published.
     pub fn report_refused_write(&self, file: &OpenFile, state: &mut Guard<'_>) -> Result<()> {
-        let Some(Range { start, end }) = file.refusal().filter(|_| self.stores_flaws()) else {
+        let is_watched = *file.is_refusal_watched.lock();
+        let Some(bytes @ Range { start, end }) = file.refusal().filter(|_| self.stores_flaws()) else {
+            if file.is_refusal_watched.lock().take().is_some() {
+                _ = Guard::unlocked(state, || watch(file, &(0..0)));
+            }
             return Ok(());
         };
-        let operation =
-            Operation::ReportRefusedWrite { inode: file.inode.id, start, end, is_made_good: false };
+        let (inode, watched) = (file.inode.id, (is_watched == Some(true)).then_some(file.handle.0));
+        let operation = Operation::ReportRefusedWrite { inode, start, end, is_made_good: false, watched };
         // The release tries again if the caller is killed.
         let outcome = Guard::unlocked(state, || file.inode.session.call(operation));
-        // No new grant comes while this client keeps its lease.
-        let known = state.refused_span.unwrap_or((start, end));
-        state.refused_span = Some((known.0.min(start), known.1.max(end)));
+        widen(&mut state.refused_span, &bytes);
         outcome.map(|_| file.forget_refusal())
     }
 
     /// For a write that is durable. If the report fails, the file only goes on counting as short.
     pub fn report_made_good(&self, inode: &Inode, state: &mut Guard<'_>, Range { start, end }: Range<u64>) {
-        let operation = Operation::ReportRefusedWrite { inode: inode.id, start, end, is_made_good: true };
+        let operation =
+            Operation::ReportRefusedWrite { inode: inode.id, start, end, is_made_good: true, watched: None };
         _ = Guard::unlocked(state, || inode.session.call(operation));
     }
 
     pub fn stores_flaws(&self) -> bool {
         self.io.chunks.format_level().allows(Feature::StoredFlaws)
     }
+}
+
+impl State {
+    /// Meta must hear of the handle's writes among these bytes. Its own next write ends its own refusal anyway.
+    pub fn span_to_report(&self, file: &OpenFile) -> Option<(u64, u64)> {
+        let mut span = self.refused_span;
+        if let Some((start, end)) = self.watched_span.filter(|_| file.is_refusal_watched.lock().is_none()) {
+            widen(&mut span, &(start..end));
+        }
+        span
+    }
+}
+
+/// No new grant comes while this client keeps its lease.
+fn widen(span: &mut Option<(u64, u64)>, &Range { start, end }: &Range<u64>) {
+    let known = span.unwrap_or((start, end));
+    *span = Some((known.0.min(start), known.1.max(end)));
+}
+
+fn watch(file: &OpenFile, &Range { start, end }: &Range<u64>) -> Result<()> {
+    let (inode, handle) = (file.inode.id, file.handle.0);
+    file.inode.session.call(Operation::WatchRefusedWrite { inode, handle, start, end }).map(drop)
 }

@@ -180,6 +180,8 @@ pub(crate) struct State {
     pub may_be_unreadable: bool,
     /// Meta must hear of the writes among these bytes, because the file lacks some that were refused.
     pub refused_span: Option<(u64, u64)>,
+    /// The same, for refused writes whose descriptors are still open.
+    pub watched_span: Option<(u64, u64)>,
     pub rewrites: Option<Box<crate::rewrites::Rewrites>>,
     /// The latest dropped writes that a sync on any host has reported.
     pub reported_loss: Serial,
@@ -284,6 +286,7 @@ impl State {
             has_dropped_writes_at_meta: false,
             may_be_unreadable: false,
             refused_span: None,
+            watched_span: None,
             rewrites: None,
             reported_loss: Serial::default(),
             records: InodeRecords::new(recovery),
@@ -417,7 +420,7 @@ impl State {
         self.execution.adopt(info);
         self.reported_loss = self.reported_loss.max(info.reported_loss);
         self.may_be_unreadable = info.is_unreadable;
-        self.refused_span = info.refused_span;
+        (self.refused_span, self.watched_span) = (info.refused_span, info.watched_span);
         if self.errors.record_renewal(info.renewed, info.serial) {
             self.save();
         }
@@ -583,6 +586,7 @@ mod tests {
             has_dropped_writes: false,
             is_unreadable: false,
             refused_span: None,
+            watched_span: None,
             reported_loss: Serial::default(),
             unsynced: Default::default(),
             is_followed: false,

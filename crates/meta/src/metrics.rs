@@ -59,6 +59,7 @@ impl Metrics {
             | ReportMapping { .. }
             | ReportRefusedWrite { .. }
             | ReportRewrites { .. }
+            | WatchRefusedWrite { .. }
             | Release
             | ReportSize { .. }
             | ConfirmLocks { .. }

@@ -56,6 +56,8 @@ pub(crate) struct OpenFile {
     first_write_error: OnceLock<Error>,
     /// The bytes of its last writes, if those found no room and its program has shown no sign of knowing.
     refused: Mutex<Option<Refusal>>,
+    /// Whether meta watches the bytes of its latest refusal. `None` if it watches none of the handle's. Locked after the inode.
+    pub is_refusal_watched: Mutex<Option<bool>>,
     cursor: Mutex<DirectoryCursor>,
     /// `None` once the handle has been released.
     saved: Mutex<Option<Saved<SavedHandle>>>,
@@ -88,6 +90,7 @@ impl OpenFile {
                 .map(OnceLock::from)
                 .unwrap_or_default(),
             refused: Mutex::default(),
+            is_refusal_watched: Mutex::default(),
             cursor: Mutex::new(DirectoryCursor::new(last_cookie)),
             saved: Mutex::new(Some(saved)),
         }
@@ -385,15 +388,14 @@ impl HandleTable {
         }
     }
 
-    /// For a write that has failed. A log has no end that it could fall short of.
-    pub fn note_refusal(&self, file: &OpenFile, error: &Error, bytes: Range<u64>) {
-        if error.is_lack_of_room() && !file.is_appender() {
-            let mut refused = file.refused.lock();
-            let (all, record) = refused.get_or_insert((bytes.clone(), None));
-            *all = all.start.min(bytes.start)..all.end.max(bytes.end);
-            let saved = SavedRefusal { handle: file.handle.0, start: all.start, end: all.end };
-            warn_if_unsaved(Saved::set(record, &self.recovery, saved));
-        }
+    /// Returns the bytes of all the handle's last refused writes.
+    pub fn record_refusal(&self, file: &OpenFile, bytes: Range<u64>) -> Range<u64> {
+        let mut refused = file.refused.lock();
+        let (all, record) = refused.get_or_insert((bytes.clone(), None));
+        *all = all.start.min(bytes.start)..all.end.max(bytes.end);
+        let saved = SavedRefusal { handle: file.handle.0, start: all.start, end: all.end };
+        warn_if_unsaved(Saved::set(record, &self.recovery, saved));
+        all.clone()
     }
 
     pub fn restore_refusal(&self, saved: Saved<SavedRefusal>) {

@@ -85,6 +85,7 @@ pub fn is_programs_change(operation: &Operation) -> bool {
         | ReportMapping { .. }
         | ReportRefusedWrite { .. }
         | ReportRewrites { .. }
+        | WatchRefusedWrite { .. }
         | CheckLosses { .. }
         | ListLosses { .. }
         | CheckDoubts { .. }
@@ -130,6 +131,7 @@ pub fn changes_nothing(operation: &Operation) -> bool {
             | ReportMapping { .. }
             | ReportRefusedWrite { .. }
             | ReportRewrites { .. }
+            | WatchRefusedWrite { .. }
             | CheckLosses { .. }
             | ListLosses { .. }
             | GetXattr { .. }

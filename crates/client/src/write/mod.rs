@@ -165,7 +165,7 @@ impl Client {
                     let step = &bytes[(range.start - offset) as usize..(end - offset) as usize];
                     self.core
                         .write_copy(file, Position::At(range.start), step)
-                        .inspect_err(|error| self.core.handles.note_refusal(file, error, range.clone()))
+                        .inspect_err(|error| self.core.note_refusal(file, error, range.clone()))
                         .map_err(|error| error.after_change_if(range.start > offset))?;
                     range.start = end;
                 }
@@ -198,7 +198,7 @@ impl Client {
             let outcome = self.core.write(file, position, bytes, write_options);
             outcome
                 .map(drop)
-                .inspect_err(|error| self.core.handles.note_refusal(file, error, kernel_offset.offset..end))
+                .inspect_err(|error| self.core.note_refusal(file, error, kernel_offset.offset..end))
         })
     }
 
@@ -397,7 +397,8 @@ impl Core {
         if let Some(began) = write.rewrite.filter(|_| write.position.offset().is_some()) {
             state.record_rewrite(began, written.clone());
         }
-        let makes_good = state.refused_span.is_some_and(|span| span.0 < written.end && start < span.1);
+        let makes_good =
+            state.span_to_report(file).is_some_and(|span| span.0 < written.end && start < span.1);
         if write.must_commit || makes_good {
             self.committing(&file.inode, state, Self::sync).map_err(Error::after_partial_change)?;
             write.check_errors(state)?;
@@ -439,7 +440,7 @@ impl Core {
                 continue;
             }
             // The program could otherwise rename the file before meta has heard of this write.
-            write.write_options.accepted.take_if(|_| state.refused_span.is_some());
+            write.write_options.accepted.take_if(|_| state.span_to_report(file).is_some());
             let position = write.position;
             let is_uncertain = matches!(position, Position::FromKernel(offset) if !offset.is_certain(state));
             if let Some(offset) = position.offset().filter(|_| !is_uncertain) {
@@ -496,7 +497,7 @@ impl Core {
                 // An append that returns early has no offset, so nobody could tell which refused bytes it makes good.
                 let may_return_early = matches!(write.position, Position::AnyEnd)
                     && !write.is_synchronous()
-                    && state.refused_span.is_none();
+                    && state.span_to_report(write.file).is_none();
                 self.append_shared(inode, state, bytes, may_return_early).and_then(|appended| {
                     write.is_announced = appended.is_announced;
                     let announced = write.write_options.announced.filter(|_| appended.is_announced);

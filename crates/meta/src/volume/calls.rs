@@ -448,11 +448,15 @@ impl Volume {
                 self.sync_to_publish(waiter, *directory)?;
                 return self.sync_below(waiter, &[*directory], files).map(|()| Reply::Done);
             }
-            &Operation::ReportRefusedWrite { inode, end, start, is_made_good } => {
+            &Operation::ReportRefusedWrite { inode, end, start, is_made_good, watched } => {
                 match is_made_good {
                     true => self.forget_refused_writes(inode, start..end),
-                    false => self.record_refused_write(inode, start..end),
+                    false => self.close_refused(inode, client, watched, start..end)?,
                 }
+                return Ok(Reply::Done);
+            }
+            &Operation::WatchRefusedWrite { inode, handle, start, end } => {
+                self.watch_refused_write(inode, client, handle, start..end);
                 return Ok(Reply::Done);
             }
             Operation::ListLosses { directory } => return Ok(self.list_losses(*directory)),

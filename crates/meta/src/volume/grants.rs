@@ -420,6 +420,7 @@ impl Volume {
             has_dropped_writes: self.sync_state(inode).dropped.is_some(),
             is_unreadable: self.is_unreadable(inode),
             refused_span: self.refused_span(inode),
+            watched_span: self.watched_span(inode),
             renewed: self.renewed(inode),
             unsynced: Unsynced::Nothing,
             is_followed: self.is_followed(inode, client),

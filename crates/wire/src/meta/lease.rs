@@ -193,6 +193,9 @@ pub struct InodeInfo {
     /// longer count. Since protocol version 12.
     #[serde(default)]
     pub renewed: Serial,
+    /// As `refused_span`, for descriptors that are [still open](super::Operation::WatchRefusedWrite). Those need not report
+    /// their own writes. Since protocol version 12.
+    pub watched_span: Option<(u64, u64)>,
 }
 
 /// A request from meta to a client. It is delivered in the answer to a poll.

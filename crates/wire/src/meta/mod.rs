@@ -951,6 +951,8 @@ pub enum Operation {
         start: u64,
         /// On the contrary, these bytes have just been written.
         is_made_good: bool,
+        /// The handle, if a [`Operation::WatchRefusedWrite`] has been answered for its latest refusal.
+        watched: Option<u64>,
     },
     /// Bytes of a file with dropped writes have been written again, and are durable. Needs `Feature::StoredFlaws`.
     ReportRewrites {
@@ -960,6 +962,18 @@ pub enum Operation {
         began: Serial,
         /// Their starts and ends, at most [`MAX_REWRITTEN_RANGES`].
         ranges: Vec<(u64, u64)>,
+    },
+    /// A write has just been refused for lack of room. Whatever is written there from now on is left out of the descriptor's
+    /// [`Operation::ReportRefusedWrite`]. Needs `Feature::StoredFlaws`.
+    WatchRefusedWrite {
+        /// The file that was to be written.
+        inode: InodeId,
+        /// Any number that tells the client's descriptors apart.
+        handle: u64,
+        /// Where its refused writes would have begun.
+        start: u64,
+        /// Where they would have ended. An empty range ends the watch.
+        end: u64,
     },
 }
 

@@ -98,6 +98,7 @@ impl Volume {
             has_dropped_writes: false,
             is_unreadable: false,
             refused_span: None,
+            watched_span: None,
             renewed: Serial::default(),
             reported_loss: Default::default(),
             is_followed: false,
