@@ -73,7 +73,6 @@ def test_appends_after_a_snapshot_leave_another_file_its_preallocated_room(lab: 
     expect_room(checkpoint, room // MIB)
 
 
-@known_issue("refused-shared-write-stores-a-part")
 def test_a_shared_write_that_gives_enospc_has_changed_nothing(lab: Lab) -> None:
     # The drives have too little room for the manager to move a chain off the one that fills.
     for number in range(3):
@@ -96,3 +95,6 @@ def test_a_shared_write_that_gives_enospc_has_changed_nothing(lab: Lab) -> None:
         if getattr(outcome, "errno", None) == errno.ENOSPC:
             left = read_file(lab.path(1 - turn % 2, "shared"), edge - MIB, 2 * MIB).count(b"w")
             expect(left == 0, f"the refused write has stored {left} bytes")
+        else:
+            found = read_file(lab.path(1 - turn % 2, "shared"), edge - MIB, 2 * MIB).count(b"w")
+            expect(outcome == found == 2 * MIB, f"the write gives {outcome!r}, and has stored {found} bytes")

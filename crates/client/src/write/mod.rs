@@ -390,6 +390,17 @@ impl Core {
         if outcome.is_err() && has_begun {
             self.announce_size_soon(&file.inode, state);
         }
+        if let (Err(error), Some(start)) = (&outcome, position.offset())
+            && has_begun
+            && error.is_lack_of_room()
+        {
+            Guard::unlocked(state, || {
+                self.note_refusal(file, error, start..start.saturating_add(bytes.len() as u64))
+            });
+            return Err(Error::io(
+                "there is no room for the rest of a write, of which a part has been stored",
+            ));
+        }
         let offset = outcome.map_err(|error| error.after_change_if(has_begun))?;
         let start = write.position.offset().and(position.offset()).unwrap_or(offset);
         let written = start..start.saturating_add(bytes.len() as u64);

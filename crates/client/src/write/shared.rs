@@ -94,8 +94,10 @@ impl Core {
             );
         }
         // A fenced chain rejects this lease's writes for good. After any other error the write may still land.
-        let errors = outcomes.into_iter().filter_map(Result::err);
-        if let Some(error) = errors.min_by_key(|error| error.is_refusal(&Refusal::Fenced)) {
+        let errors = Vec::from_iter(outcomes.into_iter().filter_map(Result::err));
+        // `ENOSPC` would say that nothing has changed. An owner can move the other chunks off their full chains.
+        let must_move = progress.has_begun() && errors.iter().all(|it| it.is_refusal(&Refusal::NoSpace));
+        if let Some(error) = errors.into_iter().min_by_key(|error| error.is_refusal(&Refusal::Fenced)) {
             let is_fenced = error.is_refusal(&Refusal::Fenced);
             // The fence may be there because this host was silent. Only a rejoin that still claims the lease finds that
             // out, and the write must then fail instead of being redone over another host's.
@@ -107,7 +109,11 @@ impl Core {
                 self.abandon_sharing(inode, state);
             }
             rejoined.map_err(Error::after_partial_change)?;
-            return Err(if is_fenced { meta::Error::Recalled.into() } else { error.after_partial_change() });
+            return Err(match error {
+                _ if is_fenced => meta::Error::Recalled.into(),
+                _ if must_move => meta::Error::NeedsOwnership.into(),
+                error => error.after_partial_change(),
+            });
         }
         let wrote = Operation::FinishWrite { inode: inode.id, reserved: extends.then(|| range.clone()) };
         Guard::unlocked(state, || interrupt::shielded(|| inode.session.call(wrote)))?;
