@@ -1,6 +1,6 @@
 # A full layout dropped writes that had returned
 
-**Status:** partly fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
+**Status:** fixed. **Kind:** lost data. **Area:** writes, locks and syncs.
 
 **How it showed.** With no fault. One writer put a byte in every other chunk. It got `EFBIG` after about 540,000 writes, and 20,000 to 58,000 of those that had returned were gone.
 
@@ -10,6 +10,9 @@
 
 **Fix.** An owner refuses a write that needs a new chunk once its runs and unsent chunks reach that limit. Meta's own limit is an eighth higher, for the runs that accepted writes may still split.
 
-**Left.** Meta alone checks that a layout fits in 24 MiB. A file reaches that first only if its runs have many different stripes, and its last commit is then still refused, with an error.
+A layout must also fit in 24 MiB, and reaches that first if its runs have many different stripes. At first only meta checked that. Now an owner with over 60,000 runs encodes its layout, and accepts as many chunks as must fit in the rest before it measures again.
+Meta's limit for a commit is an eighth higher here too.
 
-**Test.** None for what remains, which needs hundreds of thousands of runs with stripes of their own. For the fix: `test_a_full_layout_refuses_a_write_and_drops_none`, in `testing/regressions/test_room_in_blocks.py`.
+**Cost.** With so many runs, one encoding for each ownership, and more as the layout nears the limit.
+
+**Test.** `test_a_full_layout_refuses_a_write_and_drops_none` and `test_a_layout_that_fills_a_message_refuses_a_write_and_drops_none`, in `testing/regressions/test_room_in_blocks.py`.

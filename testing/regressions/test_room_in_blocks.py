@@ -10,7 +10,7 @@ from harness.wire import Encoded, Session, encode, record
 from test_full_cluster import expect_clean_close, free_bytes, leave_free, stream, until_refused
 from test_hostile_clients import COMMIT, CREATE, LEAVE, connect_to_meta
 
-ROOT, RELEASE, MAX_RUNS = 1, 2, 500_000
+ROOT, RELEASE, MAX_RUNS, MAX_LAYOUT_BYTES = 1, 2, 500_000, 24 * MIB
 
 
 def up_on_small_drives(lab: Lab, servers: int, mib: int) -> None:
@@ -56,19 +56,46 @@ def test_a_nearly_full_cluster_drops_no_write_that_is_smaller_than_a_block(lab: 
     expect(lost == 0, f"{lost} of {count} writes are gone")
 
 
-def test_a_full_layout_refuses_a_write_and_drops_none(lab: Lab) -> None:
-    lab.up(servers=1)
-    # Writing so many chunks would take minutes, so a client only says that it has.
-    runs = MAX_RUNS - 5
-    # The session renews no lease, so the slow part comes first.
-    alternate_chunks = Encoded(encode([record(1, 1, 0)] * runs))
+def commit_alternate_chunks(lab: Lab, runs: int, stripes: list[bytes], positions: bytes) -> int:
+    """Writing so many chunks would take minutes, so a client only says that it has. Returns the size."""
     session = Session(connect_to_meta(lab, lab.credentials("client")))
     new_file = record(0, 0o644, 0, 0, 0, None, True, False)
     created = session.call([CREATE, record(ROOT, list(b"file"), new_file)])[1][1]
     inode, epoch = created[0], created[5][0][1]
-    size, layout = 2 * runs * CHUNK + PAGE, record([[epoch, [0]]], alternate_chunks)
+    assert epoch >= 1 << 32, "a generation is shorter than was reckoned"
+    pair = encode([epoch, Encoded()])
+    listed = Encoded(b"\x9a" + len(stripes).to_bytes(4) + pair + pair.join(stripes))
+    size, layout = 2 * runs * CHUNK + PAGE, record(listed, Encoded(positions))
     session.call([COMMIT, record(inode, epoch, size, 0, None, layout, [], RELEASE)])
     session.call(LEAVE)
+    return size
+
+
+def test_a_layout_that_fills_a_message_refuses_a_write_and_drops_none(lab: Lab) -> None:
+    lab.up(servers=1)
+    stripes, room = [], MAX_LAYOUT_BYTES - 2 * KIB
+    while room > 0:
+        # The widest stripe, with the longest numbers. No such chain exists, and nothing reads these chunks.
+        stripes.append(b"\x98\x40" + (b"\x1a" + ((1 << 16) + len(stripes)).to_bytes(4)) * 64)
+        bytes_of_position = 1 + sum(len(stripes) > least for least in (24, 256, 1 << 16, 1 << 16))
+        room -= 10 + len(stripes[-1]) + 6 + bytes_of_position
+    runs = len(stripes)
+    # The session renews no lease, so the slow part comes first.
+    positions = encode([record(1, 1, position) for position in range(runs)])
+    size = commit_alternate_chunks(lab, runs, stripes, positions)
+    file = os.open(lab.path(0, "file"), os.O_WRONLY)
+    os.pwrite(file, b"xx", size - 1)  # A write across the end makes this host the owner.
+    offsets = range((2 * runs + 2) * CHUNK, (2 * runs + 1000) * CHUNK, 2 * CHUNK)
+    accepted = list(itertools.takewhile(lambda it: attempt(os.pwrite, file, b"x", it) == 1, offsets))
+    expect((synced := attempt(os.fsync, file)) is None, f"the sync of the accepted writes gives {synced!r}")
+    expect(0 < len(accepted) < len(offsets), f"{len(accepted)} writes are accepted")
+    expect(read_file(lab.path(1, "file"), accepted[-1], 1) == b"x", "the last one is gone")
+
+
+def test_a_full_layout_refuses_a_write_and_drops_none(lab: Lab) -> None:
+    lab.up(servers=1)
+    runs = MAX_RUNS - 5
+    size = commit_alternate_chunks(lab, runs, [encode([0])], encode([record(1, 1, 0)] * runs))
 
     file, accepted = os.open(lab.path(0, "file"), os.O_WRONLY), []
     assert os.fstat(file).st_size == size

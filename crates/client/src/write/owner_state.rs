@@ -25,6 +25,8 @@ pub(crate) struct Owner {
     /// The file's chunks, including those that are only buffered. The allocated size does not tell, since it stops at the
     /// size, and shared writes leave chunks bound past the end.
     pub(super) chunks: u64,
+    /// So many more are known to leave a long layout within [`meta::MAX_LAYOUT_BYTES`].
+    pub(super) chunks_that_fit: usize,
     /// See [`meta::InodeInfo::has_dirty_tail`].
     pub(super) has_dirty_tail: bool,
     /// Frozen chunks that no commit has replaced yet. Their copies need quota, since snapshots keep the originals.
@@ -75,6 +77,7 @@ impl Owner {
             quota_grant: info.quota_grant,
             chunks: info.grant.as_ref().map_or(0, |(_, layout)| layout.chunk_count()),
             has_dirty_tail: info.has_dirty_tail,
+            chunks_that_fit: 0,
             copied_bytes: 0,
             is_asking_for_quota: false,
             overwritten_bytes: 0,

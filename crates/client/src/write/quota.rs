@@ -13,6 +13,9 @@ use crate::inode::{Guard, Inode, State};
 use crate::piece::{CHUNK, Piece, indexes, pieces};
 use crate::{Error, Result, interrupt};
 
+/// At least what one chunk adds to an encoded layout: a run with a new stripe of the greatest width, and the run that it splits.
+const MAX_LAYOUT_BYTES_OF_CHUNK: usize = 80 + 5 * super::striping::STRIPE_WIDTH;
+
 /// Libraries buffer this much, which is the mount's `st_blksize`, and write the rest of a file as they close it. Programs
 /// often ignore an error there. So a write that [may be such a rest](may_be_last_flush) may use the cluster's margin, and
 /// a refusal falls on a write whose error the program sees.
@@ -139,15 +142,23 @@ impl State {
     }
 
     /// Refuses a write that needs a new chunk, if the layout could not then be committed.
-    pub(super) fn check_layout_has_room(&self, range: &Range<u64>) -> Result<()> {
+    pub(super) fn check_layout_has_room(&mut self, range: &Range<u64>) -> Result<()> {
         let unsent = self.owner.as_ref().map_or(0, |owner| owner.outbox.buffers.len());
-        let needs_chunk = |index| self.is_new_chunk(index) || self.bytes_to_copy(index) > 0;
-        let is_full = self.layout.runs().len() + unsent >= Layout::MAX_RUNS;
-        if is_full && indexes(range).any(needs_chunk) {
-            Err(meta::Error::FileTooLarge.into())
-        } else {
-            Ok(())
+        let runs = self.layout.runs().len() + unsent;
+        if runs < meta::MAX_LAYOUT_BYTES / MAX_LAYOUT_BYTES_OF_CHUNK {
+            return Ok(());
         }
+        let needed = indexes(range).filter(|&it| self.is_new_chunk(it) || self.bytes_to_copy(it) > 0).count();
+        let Some(owner) = self.owner.as_mut().filter(|_| needed > 0) else { return Ok(()) };
+        if runs < Layout::MAX_RUNS && owner.chunks_that_fit < needed {
+            // Encoding is slow, so it is repeated only once the chunks may have used up all the room that it has found.
+            let bytes = catena_wire::encoding::encode(&self.layout.compacted()).len();
+            let room = meta::MAX_LAYOUT_BYTES.saturating_sub(bytes);
+            owner.chunks_that_fit = (room / MAX_LAYOUT_BYTES_OF_CHUNK).saturating_sub(unsent);
+        }
+        let left = owner.chunks_that_fit.checked_sub(needed).filter(|_| runs < Layout::MAX_RUNS);
+        owner.chunks_that_fit = left.ok_or(meta::Error::FileTooLarge)?;
+        Ok(())
     }
 
     /// The space that a write to this chunk takes because the chunk is frozen, and has no buffered write yet.

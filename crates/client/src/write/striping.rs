@@ -2,7 +2,7 @@
 
 use catena_chunk_client::ChunkClient;
 use catena_types::{CHUNK_BYTES, ChainId, ChunkId, Place, Run, Stripe};
-const STRIPE_WIDTH: usize = 64;
+pub(super) const STRIPE_WIDTH: usize = 64;
 /// A new list of chains is chosen once this many chunks have been redirected from the old list.
 const MAX_REDIRECTS: usize = 8;
 /// The stripe over the cluster is allowed one more redirect for this many chunks. Each adds about 20 bytes to the

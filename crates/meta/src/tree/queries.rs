@@ -1,15 +1,14 @@
 //! Questions about inodes, files and sessions that the durable state answers by itself.
 
 use catena_types::{CHUNK_BYTES, ClientId, InodeId, Layout, Place};
-use catena_wire::meta::{Error, Kind, Meta, Proposal};
-use catena_wire::{Service, encoding};
+use catena_wire::encoding;
+use catena_wire::meta::{Error, Kind, MAX_LAYOUT_BYTES, Proposal};
 
 use super::{HeldLock, Inode, SessionState, Taint, Tree};
 use crate::work::count_step;
 
-/// Every grant carries a whole layout, in one message. The rest of the message is room for the chunks of writes that
-/// were admitted below this limit, and are not bound yet.
-const MAX_LAYOUT_BYTES: usize = <Meta as Service>::MAX_FRAME_BYTES / 4 * 3;
+/// For writes that have been accepted. Their writer measures the layout by itself, and so not exactly as meta does.
+const MAX_COMMITTED_LAYOUT_BYTES: usize = MAX_LAYOUT_BYTES + MAX_LAYOUT_BYTES / 8;
 /// Bounds the memory that one file's writers can make meta and every reader use. Owners stop at [`Layout::MAX_RUNS`]. The
 /// rest is for the writes that they have accepted by then, each of which can split a run.
 const MAX_RUNS: usize = Layout::MAX_RUNS + Layout::MAX_RUNS / 8;
@@ -74,16 +73,19 @@ impl Tree {
         match self.file(inode)?.layout.runs().len() {
             _ if bound.is_empty() => Ok(()),
             runs if runs > MAX_RUNS => Err(Error::FileTooLarge),
-            _ => self.check_layout_fits(inode, bound),
+            _ => self.check_layout_within(inode, bound, MAX_COMMITTED_LAYOUT_BYTES),
         }
     }
 
     /// Refuses to add chunks to a file if its layout, with `bound`, might no longer fit in a message.
     pub fn check_layout_fits(&self, inode: InodeId, bound: &Layout) -> Result<(), Error> {
+        self.check_layout_within(inode, bound, MAX_LAYOUT_BYTES)
+    }
+
+    fn check_layout_within(&self, inode: InodeId, bound: &Layout, max_bytes: usize) -> Result<(), Error> {
         let layout = &self.file(inode)?.layout;
-        let fits = most_encoded_bytes(layout) + most_encoded_bytes(bound) <= MAX_LAYOUT_BYTES
-            || encoding::encode(&for_message(layout)).len() + encoding::encode(bound).len()
-                <= MAX_LAYOUT_BYTES;
+        let fits = most_encoded_bytes(layout) + most_encoded_bytes(bound) <= max_bytes
+            || encoding::encode(&for_message(layout)).len() + encoding::encode(bound).len() <= max_bytes;
         if fits { Ok(()) } else { Err(Error::FileTooLarge) }
     }
 

@@ -84,6 +84,9 @@ pub const MAX_RESERVE_BYTES: u64 = 1 << 30;
 pub const MAX_PAGE_ITEMS: usize = 16_384;
 /// In one [`Operation::ReportRewrites`].
 pub const MAX_REWRITTEN_RANGES: usize = 1024;
+/// Every grant carries a whole layout, in one message. The rest of the message is room for the chunks of writes that
+/// were admitted below this limit, and are not bound yet.
+pub const MAX_LAYOUT_BYTES: usize = <Meta as Service>::MAX_FRAME_BYTES / 4 * 3;
 /// The most [`Join::predecessors`] that meta accepts.
 pub const MAX_PREDECESSORS: usize = 1024;
 
