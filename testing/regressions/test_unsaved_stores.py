@@ -116,6 +116,17 @@ def test_a_writers_sync_or_close_reports_a_dead_hosts_stores_unless_it_has_repla
     expect(failed == {"sync": True, "close": True, "cut": True}, f"the calls give {outcomes}")
 
 
+def test_the_sync_of_a_host_that_has_only_loaded_reports_a_dead_hosts_stores(lab: Lab) -> None:
+    lab.up()
+    for name in "new", "old":
+        mapped_shard(lab, name, is_old=name == "old")
+    lab.kill("mount-0")
+    for name in "new", "old":
+        shard = opened(lab.path(1, f"{name}/shard"))
+        assert Mapping(shard, PAGE).load(0, 6) == bytes(6)
+        expect(is_eio(synced := attempt(os.fsync, shard)), f"the sync of the {name} file gives {synced}")
+
+
 @known_issue("directory-rename-ignores-losses")
 def test_a_mappers_sync_reports_a_dead_hosts_stores(lab: Lab) -> None:
     lab.up()

@@ -279,15 +279,18 @@ fn sync_at_meta(file: &OpenFile, state: &mut Guard<'_>, is_for_close: bool) -> R
     // Meta learns of this client's own loss when the mode has been given up.
     inode.wait_while(state, State::is_mode_ending)?;
     // Other hosts may have stores beside a cached lease.
-    let has_stores = state.stores.mapper.expects_stores();
-    let is_writing = has_stores || state.owner.is_some();
-    let may_miss_stores = !is_for_close && !is_writing && !state.is_immutable && !state.is_directory();
+    let is_writing =
+        state.stores.has_stored || state.owner.as_ref().is_some_and(|owner| !owner.has_only_read());
+    // A new file is empty, and has no bytes to which a store could be missing.
+    let is_new = state.owner.is_some() && state.attributes.size == 0;
+    let may_miss_stores =
+        !is_for_close && !is_writing && !is_new && !state.is_immutable && !state.is_directory();
     if needs_no_sync_at_meta(file, state) && !may_miss_stores {
         return Ok(None);
     }
     let lease_generation = state.lease_generation;
     let operation =
-        Operation::Sync { inode: inode.id, known_loss, is_appender: false, is_for_close, has_stores };
+        Operation::Sync { inode: inode.id, known_loss, is_appender: false, is_for_close, is_writing };
     match Guard::unlocked(state, || inode.session.call(operation)) {
         Ok(Reply::DroppedWrites(serial)) => Ok(Some(serial)),
         Ok(_) => {
@@ -317,7 +320,7 @@ impl State {
         self.mappable_opens -= u32::from(options.write && !options.write_only);
         if self.writable_opens == 0 {
             self.streams = Default::default();
-            self.stores.is_mapped = false;
+            (self.stores.is_mapped, self.stores.has_stored) = (false, false);
             self.stores.mapper.record_last_close();
         }
     }

@@ -38,10 +38,6 @@ impl Mapper {
         (self.must_withdraw, self.must_settle) = (true, true);
     }
 
-    pub fn expects_stores(&self) -> bool {
-        self.expects_stores
-    }
-
     pub fn record_write_back(&mut self) {
         self.expects_stores = true;
     }

@@ -30,6 +30,8 @@ use crate::{Caller, Client, Error, Lock, LockFamily, Result};
 pub(crate) struct Stores {
     /// Pages have been read since the file was opened for writing.
     pub is_mapped: bool,
+    /// Some have been written back since then.
+    pub has_stored: bool,
     /// So many of its write-backs are durable, or recorded as dropped.
     durable_write_backs: u64,
     /// When the latest write-back arrived.
@@ -218,6 +220,7 @@ impl Core {
 
     pub fn record_write_back(&self, inode: &Arc<Inode>, state: &mut State) {
         state.stores.written_back_at = Moment::now();
+        state.stores.has_stored = state.writable_opens > 0;
         state.stores.mapper.record_write_back();
         if self.has_used_locks.load(SeqCst) {
             self.written_back.lock().insert(inode.id, Arc::downgrade(inode));

@@ -397,9 +397,9 @@ impl Volume {
                 self.check_none_lost(client, *inode, Some(*oldest))?;
                 return Ok(Reply::Done);
             }
-            Operation::Sync { inode, known_loss, is_for_close, has_stores, .. } => {
+            Operation::Sync { inode, known_loss, is_for_close, is_writing, .. } => {
                 let loss =
-                    self.sync_for_descriptor(waiter, *inode, *known_loss, *is_for_close, *has_stores)?;
+                    self.sync_for_descriptor(waiter, *inode, *known_loss, *is_for_close, *is_writing)?;
                 return Ok(loss.map_or(Reply::Done, Reply::DroppedWrites));
             }
             Operation::TrimTail { inode } => return self.trim_tail(*inode, client).map(|()| Reply::Done),

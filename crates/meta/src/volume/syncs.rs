@@ -60,10 +60,12 @@ impl Volume {
         inode: InodeId,
         known_loss: Serial,
         is_for_close: bool,
-        has_stores: bool,
+        is_writing: bool,
     ) -> Attempt<Option<Serial>> {
-        let is_writing = has_stores || self.tree.writers.contains(&(inode, waiter.client));
-        let asks_mappers = !is_for_close && !is_writing;
+        // A client may own the file only to read its pages.
+        let is_shared_writer =
+            self.tree.writers.contains(&(inode, waiter.client)) && self.leases.owner(inode).is_none();
+        let asks_mappers = !is_for_close && !is_writing && !is_shared_writer;
         if asks_mappers {
             self.collect_stores(inode, Some(waiter.client))?;
         }

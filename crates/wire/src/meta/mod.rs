@@ -766,9 +766,9 @@ pub enum Operation {
         /// The loss of a log's tail does not count. Since protocol version 12.
         #[serde(default)]
         is_for_close: bool,
-        /// The client stores to its own mapping of the file, and so counts as writing it. Since protocol version 12.
+        /// The client has changed the file as its owner, or through a mapping that is still open. Since protocol version 12.
         #[serde(default)]
-        has_stores: bool,
+        is_writing: bool,
     },
     /// Says that a sync has reported a file's dropped writes to its caller. Renames then succeed, and so do syncs
     /// through descriptors that are opened later.

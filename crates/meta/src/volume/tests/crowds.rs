@@ -248,8 +248,8 @@ fn a_log_is_repaired_under_a_crowd_of_appenders() {
 fn a_crowd_closes_a_log_while_its_appends_are_being_written() {
     assert_scales(|crowd| {
         let (inode, _) = crowd.share_file();
-        let (known_loss, is_appender, has_stores) = (Serial(u64::MAX), false, false);
-        let close = Operation::Sync { inode, known_loss, is_appender, is_for_close: true, has_stores };
+        let (known_loss, is_appender, is_writing) = (Serial(u64::MAX), false, false);
+        let close = Operation::Sync { inode, known_loss, is_appender, is_for_close: true, is_writing };
         let appends = crowd.all_send(|_| append(inode));
         steps_of(|| {
             let closes = crowd.all_send(|_| close.clone());
@@ -369,7 +369,7 @@ fn sync(inode: InodeId) -> Operation {
         known_loss: Serial(0),
         is_appender: false,
         is_for_close: false,
-        has_stores: false,
+        is_writing: false,
     }
 }
 

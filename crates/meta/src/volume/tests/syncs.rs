@@ -16,7 +16,7 @@ fn sync(inode: InodeId) -> Operation {
         known_loss: Serial(u64::MAX),
         is_appender: false,
         is_for_close: false,
-        has_stores: false,
+        is_writing: false,
     }
 }
 
@@ -166,7 +166,7 @@ fn an_appender_that_a_new_leader_does_not_know_of_is_told_of_lost_appends() {
         known_loss: Serial(0),
         is_appender: true,
         is_for_close: false,
-        has_stores: false,
+        is_writing: false,
     };
     assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
 }
@@ -241,7 +241,7 @@ fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
         known_loss: Serial(0),
         is_appender: true,
         is_for_close: false,
-        has_stores: false,
+        is_writing: false,
     };
     assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
 }
