@@ -257,6 +257,10 @@ impl Client {
         self.core.forget_write_backs(&mut state);
         state.execution.closing_writers -= u32::from(file.options.write);
         self.core.inodes.watch(&file.inode, &state);
+        if file.options.write {
+            file.inode.changed.notify_all();
+            file.inode.withdraw_as_writer(&mut state);
+        }
         self.core.withdraw_mapper(&file.inode, &mut state);
         outcome
     }
@@ -408,7 +412,6 @@ impl Core {
         let state = &mut file.lock_in_valid_session()?;
         if state.writable_opens == 1 {
             state.writer_reports.record_closed();
-            self.inodes.watch(&file.inode, state);
         }
         let vouches_for_writes = file.may_have_written.load(Relaxed) || state.mode.epoch().is_some();
         // A release after the kernel's flush has nobody to tell.
@@ -418,7 +421,6 @@ impl Core {
             core.sync_to_close(inode, state, closing)
         })?;
         self.report_refused_write(file, state)?;
-        file.inode.withdraw_as_writer(state);
         if file.check_writes(state).is_ok() {
             self.end_rewritten_losses(&file.inode, state)?;
         }

@@ -375,7 +375,6 @@ impl State {
             || (self.unlinked && self.held)
             || self.appenders.must_withdraw()
             || self.must_withdraw_as_writer()
-            || (self.writable_opens > 0 && self.writer_reports.is_closed())
     }
 
     pub fn lacks(&self, name: &[u8]) -> bool {
@@ -506,8 +505,13 @@ impl State {
 
     /// A release that gives up nothing. The caller sets the flags that it needs.
     pub fn release(&self, inode: InodeId) -> Release {
-        let (serial, follows, writer_report) =
-            (self.serial, self.following.handles > 0, self.writer_report());
+        self.release_as(inode, true)
+    }
+
+    /// As [`Self::release`], and says whether the file is open for writing only if `reports_writer`.
+    pub fn release_as(&self, inode: InodeId, reports_writer: bool) -> Release {
+        let (serial, follows) = (self.serial, self.following.handles > 0);
+        let writer_report = if reports_writer { self.writer_report() } else { 0 };
         Release {
             inode,
             serial,

@@ -248,6 +248,9 @@ impl Core {
     fn answer_recall(self: &Arc<Self>, inode: &Arc<Inode>, mut recall: Recall) {
         let mut state = inode.state.lock();
         if recall.mode {
+            if !recall.may_stay_cached {
+                inode.await_release(&mut state);
+            }
             await_overtaken_grant(inode, &mut state, recall);
             // Without the ownership that is being recalled, the pages would be dropped for a mere reader.
             let is_becoming_owner = |state: &mut State| {

@@ -24,7 +24,6 @@ enum Task {
     Forget,
     WithdrawAsAppender,
     WithdrawAsWriter,
-    BecomeWriter,
 }
 
 impl Core {
@@ -94,7 +93,6 @@ impl Core {
                 inode.withdraw_as_writer(&mut state);
                 Ok(None)
             }
-            Some(Task::BecomeWriter) => inode.become_writer(&mut state).map(|_| None),
             None => Ok(None),
         };
         state.has_task = false;
@@ -131,8 +129,6 @@ fn due_task(state: &State, now: Moment) -> Option<Task> {
         return Some(Task::WithdrawAsAppender);
     } else if state.must_withdraw_as_writer() {
         return Some(Task::WithdrawAsWriter);
-    } else if state.has_outlived_close(now) {
-        return Some(Task::BecomeWriter);
     }
     match &state.owner {
         Some(owner) if state.writable_opens == 0 && now - owner.since > INTERVAL => Some(Task::StepDown),

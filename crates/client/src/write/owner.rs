@@ -483,7 +483,9 @@ pub(super) fn resume_writing(
 fn send_commit(inode: &Inode, state: &mut Guard<'_>, commit: Commit) -> Result<()> {
     let epoch = commit.epoch;
     // The commit may let another client write, which must then announce its sizes, and buffer nothing.
-    let release = (commit.after != AfterCommit::Keep).then(|| state.release(inode.id));
+    // After a `close`, the report of a writer is left to the release of the cached lease, which most files never need.
+    let reports_writer = commit.after != AfterCommit::Cache || !state.writer_reports.is_closed();
+    let release = (commit.after != AfterCommit::Keep).then(|| state.release_as(inode.id, reports_writer));
     let reports =
         Vec::from_iter(release.filter(|it| it.follows || it.writer_report > 0 || state.long_writes.is_any()));
     let send = || inode.session.call_releasing(reports, Operation::Commit(commit)).map(|(reply, _)| reply);

@@ -4,13 +4,14 @@
 //! client's sync has no loss to report.
 //!
 //! A client with a cached or owned lease pays nothing, since nobody else can write. It reports in the release of that lease.
-//! The report is withdrawn at the `close` of the last writable handle, because the kernel sends the release only after
-//! that call has returned. If no release follows, a copy of the descriptor is still open, and the client reports again.
+//! The report is withdrawn only when the last writable handle is released, because a `close` may be that of a mere copy of the
+//! descriptor. The kernel sends the release just after the last `close` has returned, so another writer's recall waits a little for it.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use catena_os::clock;
 use catena_types::Moment;
 use catena_wire::meta::Operation;
 use rustix::io::Errno;
@@ -18,7 +19,8 @@ use rustix::io::Errno;
 use crate::Result;
 use crate::inode::{Guard, Inode, State};
 
-const MAX_WAIT_FOR_RELEASE: Duration = Duration::from_secs(1);
+/// After this the client counts as a writer, which only costs the other hosts their buffering.
+const MAX_WAIT_FOR_RELEASE: Duration = Duration::from_millis(250);
 
 /// What meta has been told of one file's writable handles.
 #[derive(Default)]
@@ -56,7 +58,7 @@ impl WriterReports {
 
 impl State {
     fn is_writer(&self) -> bool {
-        self.writable_opens > 0 && !self.writer_reports.is_closed()
+        self.writable_opens > 0
     }
 
     /// For a message to meta. Zero unless this client is a writer.
@@ -71,15 +73,17 @@ impl State {
     pub fn must_withdraw_as_writer(&self) -> bool {
         !self.is_writer() && self.writer_reports.reported.get() > self.writer_reports.withdrawn
     }
-
-    /// Whether a writable handle is still open, by `time`, long after a `close` of it.
-    pub fn has_outlived_close(&self, time: Moment) -> bool {
-        self.writable_opens > 0
-            && self.writer_reports.closed_at.is_some_and(|at| time - at > MAX_WAIT_FOR_RELEASE)
-    }
 }
 
 impl Inode {
+    /// Call before giving a lease up for another writer, which could not buffer beside a handle that is about to be released.
+    pub fn await_release(&self, state: &mut Guard<'_>) {
+        let Some(closed_at) = state.writer_reports.closed_at else { return };
+        let left = MAX_WAIT_FOR_RELEASE.saturating_sub(Moment::now() - closed_at);
+        let is_due = |state: &mut State| state.is_writer() && state.writer_reports.is_closed();
+        self.changed.wait_while_until(state, is_due, clock::now() + left);
+    }
+
     /// For a file that is open for writing. Returns once no write to it would be lost with another host, except in a slice.
     pub fn become_writer(&self, state: &mut Guard<'_>) -> Result<()> {
         state.writer_reports.closed_at = None;
