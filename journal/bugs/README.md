@@ -7,13 +7,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [The `close` of a descriptor with `O_APPEND` covers no other host's writes](appenders-close-covers-no-other-host.md) | lost data |
-| [For a second after a writer closes a copy of its descriptor, other hosts' writes are not durable](closed-copy-lets-other-hosts-buffer.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [Drives that return after a volume's restore change its files](merge-after-a-restore-changes-restored-files.md) | wrong answer |
-| [A shared write that gives `ENOSPC` can have stored one of its chunks](refused-shared-write-stores-a-part.md) | wrong answer |
 | [`lseek` can show a size before other hosts have it](seek-shows-a-size-before-other-hosts-have-it.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
@@ -29,7 +26,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Writers that wait for one chain stop all large writes of their mount](writers-of-a-down-chain-block-their-mount.md) | hang |
 | [An append can give `EINTR` on a host whose mount was frozen, or keeps crashing while it is cut off](append-is-refused-after-crashes-in-a-partition.md) | broken promise |
 | [Valid calls fail while the mount can start no thread](calls-fail-while-the-mount-has-no-thread.md) | broken promise |
-| [A `close` reports a dead host's loss although the bytes have been written again](close-reports-a-loss-that-was-rewritten.md) | needless error |
 | [After a snapshot, meta copies a last chunk without asking for room](copy-of-a-last-chunk-takes-preallocated-room.md) | broken promise |
 | [A creating `open` through an absolute symbolic link can give `ESTALE`](creating-open-through-a-link-gives-estale.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
@@ -38,7 +34,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Deleted files on a chain that is down hold up the freeing of all space](garbage-on-a-down-chain-holds-up-all-space.md) | broken promise |
 | [A remount just before a failover can report a loss that did not happen](handover-before-a-failover-reports-a-loss.md) | needless error |
 | [A long write takes another host's plain write for an append](long-write-takes-a-plain-write-for-an-append.md) | broken promise |
-| [A save whose refused bytes have been written again can still count as short](mended-save-still-counts-as-short.md) | needless error |
 | [A new owner's `chmod` is refused beside a `stat`](new-owner-is-refused-beside-a-stat.md) | broken promise |
 | [A log that lost its tail before level 8 counts as a short save](older-loss-of-a-log-counts-as-a-saves.md) | needless error |
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
@@ -46,7 +41,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A punch takes room, even another file's preallocated room](punch-takes-preallocated-room.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
-| [A host that returns reports its old loss for a file that has since been rewritten](returning-host-fails-a-rewritten-file.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
 | [`sendfile` can give `EAGAIN` from a descriptor with `O_DIRECT`](sendfile-gives-eagain-after-a-long-read.md) | broken promise |
 | [A snapshot can give `ESTALE` after another host has moved its directory](snapshot-of-a-moved-directory-gives-estale.md) | broken promise |
@@ -60,7 +54,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A rank that filled alternate rows of an array passed for a reader](alternate-rows-passed-for-loads.md) | lost data |
 | [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
 | [Python: `flush` and `close` succeeded without text that `write` had accepted](flush-succeeded-without-refused-text.md) | lost data |
-| [A full layout dropped writes that had returned](full-layout-dropped-accepted-writes.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [`rm` and `shutil.move` that waited through a restore destroyed the only whole checkpoint](tools-outlast-a-restore.md) | lost data |
@@ -85,6 +78,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Truncates of a file that other hosts map can stall all its calls](truncate-held-up-other-hosts.md) | hang or crash |
 | [Some waiting callers cannot be killed](waiting-callers-cannot-be-killed.md) | hang or crash |
 | [A rename that waits holds up every rename between directories on its mount](waiting-rename-holds-up-other-renames.md) | hang or crash |
+| [A `close` reports a dead host's loss although the bytes have been written again](close-reports-a-loss-that-was-rewritten.md) | needless error |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
 | [A dead host keeps the space of a file that it had closed](dead-host-keeps-a-closed-files-space.md) | broken promise |
@@ -95,6 +89,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A host that keeps failing held up other hosts' calls, and their upgrades](host-that-keeps-failing-holds-up-calls.md) | broken promise |
 | [A job's log fails for good after its host has paused](log-fails-for-good-after-a-pause.md) | broken promise |
 | [A lost lock makes other processes' database fail](lost-lock-fails-a-neighbours-database.md) | broken promise |
+| [A save whose refused bytes have been written again can still count as short](mended-save-still-counts-as-short.md) | needless error |
 | [A file's new owner is refused through a descriptor from before the `chown`](new-owner-is-refused-through-an-old-descriptor.md) | broken promise |
 | [After a failover, a link that an earlier call had followed can give a change `ESTALE`](old-link-uses-up-the-kernels-retry.md) | needless error |
 | [Chunks that were punched out still counted against the quota](punched-chunks-still-count.md) | broken promise |
@@ -147,6 +142,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Meta believes a chain in doubt that says it has no such chunk](absent-chunk-is-believed-in-a-doubt.md) | lost data |
 | [One append after a backup lost the older bytes of a file that was ever in a snapshot](append-after-a-backup-lost-older-bytes.md) | lost data |
 | [After a truncate had overtaken an asynchronous write, appends went wrong](append-after-an-overtaken-write-overwrote-data.md) | lost data |
+| [The `close` of a descriptor with `O_APPEND` covered no other host's writes](appenders-close-covered-no-other-host.md) | lost data |
 | [After an outage, one drive's bad copy of an unfinished write replaced two good copies](bad-copy-of-an-unfinished-write-spread.md) | lost data |
 | [A call by path ignored that its host had lost the file's lock](call-by-path-ignores-a-lost-lock.md) | lost data |
 | [One destroyed drive lost a chain whose other drives had every acknowledged write](chain-lost-with-its-last-member.md) | lost data |
@@ -155,6 +151,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Replaced chunks were not kept for a backup that meta did not know of](chunks-were-not-kept-for-some-backups.md) | lost data |
 | [`close` succeeded while another host's slice was unsaved](close-ignored-another-hosts-slice.md) | lost data |
 | [`close` and `syncfs` succeeded after the writer's own chunks had been destroyed](close-vouches-for-destroyed-chunks.md) | lost data |
+| [For a second after a writer closed a copy of its descriptor, other hosts' writes were not durable](closed-copy-lets-other-hosts-buffer.md) | lost data |
 | [Closing a client hid dropped writes](closing-a-client-hid-dropped-writes.md) | lost data |
 | [On a large cluster, the writes of the last 22 s could be lost unnoticed if all their drives forget them](commit-counts-are-saved-late-on-a-large-cluster.md) | lost data |
 | [A copy into part of a page discarded the stores to the rest of it](copy-discards-stores.md) | lost data |
@@ -192,6 +189,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: a second start or a forked child dropped a transaction's files](fsspec-transaction-lost-drafts-and-modes.md) | lost data |
 | [Python: `put_file(mode="create")` could overwrite a file](fsspec-upload-overwrote-despite-create.md) | lost data |
 | [A full cluster drops writes that it has accepted](full-cluster-drops-accepted-writes.md) | lost data |
+| [A full layout dropped writes that had returned](full-layout-dropped-accepted-writes.md) | lost data |
 | [fsspec's `get` and `put` emptied a file whose local path was the file itself](get-or-put-onto-itself-empties-the-file.md) | lost data |
 | [A host's own growth of a file did not reach the file's aliases](growth-missed-the-aliases.md) | lost data |
 | [A signal handler's exception swallowed the report of lost writes](handler-swallowed-the-report-of-a-loss.md) | lost data |
@@ -212,6 +210,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A returning host's old store replaced another host's synced write](late-store-replaced-a-synced-write.md) | lost data |
 | [The later parts of a split append overwrote other hosts' records](later-parts-of-an-append-overwrote-records.md) | lost data |
 | [A meta leader that outlived a power cut made its standby trust an old copy of etcd](leader-vouched-for-an-old-copy-of-etcd.md) | lost data |
+| [A host that had only loaded from a dead host's array vouched for its zeros](loader-counted-as-a-writer.md) | lost data |
 | [A `DataLoader`'s workers lost their writes at a normal exit](loader-workers-lost-their-writes-at-exit.md) | lost data |
 | [A lock did not carry its holder's stores, so SQLite in WAL mode lost committed rows](lock-did-not-carry-stores.md) | lost data |
 | [A log that was appended to in bursts outgrew its message, and could not be read](log-outgrew-its-message.md) | lost data |
@@ -449,6 +448,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A read that races the end of a doubt gives old bytes, and its host caches them](read-races-the-end-of-a-doubt.md) | wrong answer |
 | [A refusal made an append of a repeated `RWF_NOAPPEND` write](refusal-made-an-append-of-a-noappend-write.md) | wrong answer |
 | [A hidden caller's long asynchronous append gives `EINTR` and leaves a part behind](refused-long-append-leaves-a-part.md) | wrong answer |
+| [A shared write that gave `ENOSPC` could have stored one of its chunks](refused-shared-write-stores-a-part.md) | wrong answer |
 | [A firewall's rejection counted as proof that a server had stopped](rejected-connection-counts-as-a-stopped-server.md) | wrong answer |
 | [A FIFO that another host renames becomes a second FIFO](renamed-fifo-becomes-a-second-fifo.md) | wrong answer |
 | [A renamed kernel function would have misled the mount about its callers](renamed-kernel-function-would-mislead-the-mount.md) | wrong answer |
@@ -814,6 +814,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [`catena restore volume` can restore a volume into a store that is not its own](restore-of-a-volume-uses-the-default-store.md) | broken promise |
 | [A restore did not list files that were already in doubt](restore-omitted-files-already-in-doubt.md) | broken promise |
 | [A drive that has been resynced still counts as an old copy](resynced-drive-still-counts-as-an-old-copy.md) | broken promise |
+| [A host that returned reported its old loss for a file that had since been rewritten](returning-host-fails-a-rewritten-file.md) | broken promise |
 | [io_uring sends a refused write 129 times, so its error can take seconds](ring-repeats-a-refused-write.md) | broken promise |
 | [A schedule deletes a snapshot after `--stop` has returned](schedule-deletes-a-snapshot-after-it-is-stopped.md) | broken promise |
 | [A scheduled snapshot dropped a cut-off host's pending appends](schedule-drops-a-cut-off-hosts-appends.md) | broken promise |

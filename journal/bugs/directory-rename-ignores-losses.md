@@ -36,8 +36,9 @@ No way to save it has been built. A registration that is not durable before the 
 Telling a file's readers of each expiry would have cost a recall of them all. So a host with only a cached lease now asks meta at each `fsync`, which is one round trip.
 A sync makes other hosts drop the pages that they have mapped for writing, unless all concerned seem only to read. It waits until a dead mapper has expired.
 
-**Another writer's sync and `close`** at first ignored a lost mapper, since that writer may be saving the file anew. Now that [rewriting ends a loss](close-reports-a-loss-that-was-rewritten.md), meta records the stores as dropped before it lets another host write or resize the file.
+**Another writer's sync and `close`** at first ignored a lost mapper, since that writer may be saving the file anew. Now that [rewriting ends a loss](close-reports-a-loss-that-was-rewritten.md), a write lease says that a mapper is lost, and meta records its stores as dropped at the writer's sync or `close`, dated by that lease. A truncate records them at once.
 So a partial overwrite beside a dead or cut-off mapper fails one `fsync`, and each `close` before that, even if the mapper had synced its stores.
+We first recorded them at the grant. A cut-off host that had only loaded zeros then got `EIO` from `msync` after any other host's write, which an older test caught.
 
 **Still open.** A host that only stores to its own mapping is not told by its `msync`, `fsync` or `close`. That was built, and the random fault test found each survivor's `msync` failing after another mapper's death, although that mapper had synced.
 Such a host can never end the loss by rewriting, and the kernel sends the same request for an `msync` of its own page as for an `fsync`. Its rename or link of the file does fail.

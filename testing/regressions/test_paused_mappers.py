@@ -29,6 +29,7 @@ from harness import (
     in_thread,
     libc,
     metric,
+    overwrite,
     read_file,
     wait_until,
     write_file,
@@ -66,7 +67,7 @@ def behind_modified_pages(lab: Lab) -> Worker:
 
 def overwrite_behind_a_frozen_mount(lab: Lab) -> None:
     lab.signal(signal.SIGSTOP, "mount-0")
-    write_file(lab.path(1, "array"), NEW, LAST // 2 + 8)
+    overwrite(lab.path(1, "array"), NEW, LAST // 2 + 8)
 
 
 def expect_to_go_on(worker: Worker) -> None:
@@ -367,7 +368,7 @@ def test_a_writable_mapping_gives_no_old_bytes_while_one_thread_drops_its_pages(
     write_file(there, OLD, size - len(OLD))
     mapper = Worker(prepare, seconds=200)
     lab.do("cut", "mount-0")
-    write_file(there, NEW, size - len(OLD))
+    overwrite(there, NEW, size - len(OLD))
     expect(mapper.ask(seconds=1) != OLD, "a load gives the old bytes after another host's synced write")
 
 

@@ -19,6 +19,7 @@ from harness import (
     expect,
     in_process,
     libc,
+    overwrite,
     read_file,
     wait_until,
     write_file,
@@ -78,7 +79,7 @@ def test_a_frozen_serving_process_leaves_no_old_page_behind_many_modified_ones(l
     write_file(there, OLD, last)
     mapper, middle = Worker(prepare), last // 2 + 8
     lab.signal(signal.SIGSTOP, "mount-0")
-    write_file(there, NEW, middle)
+    overwrite(there, NEW, middle)
     found = mapper.ask(middle, len(NEW), seconds=3)
     expect(found != bytes(len(NEW)), "a load gives the old bytes after another host's synced write")
 

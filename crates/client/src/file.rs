@@ -293,8 +293,15 @@ fn sync_at_meta(file: &OpenFile, state: &mut Guard<'_>, is_for_close: bool) -> R
         return Ok(None);
     }
     let lease_generation = state.lease_generation;
-    let operation =
-        Operation::Sync { inode: inode.id, known_loss, is_appender: false, is_for_close, is_writing };
+    let has_written = !state.stores.has_stored && (!is_for_close || file.may_have_written.load(Relaxed));
+    let operation = Operation::Sync {
+        inode: inode.id,
+        known_loss,
+        is_appender: false,
+        is_for_close,
+        is_writing,
+        has_written,
+    };
     match Guard::unlocked(state, || inode.session.call(operation)) {
         Ok(Reply::DroppedWrites(serial)) => Ok(Some(serial)),
         Ok(_) => {

@@ -396,7 +396,7 @@ impl Rig<'_> {
             Step::ResumeAndSync(client, inode, unsynced) => {
                 let Some(&epoch) = self.peer(client).epochs.get(&inode) else { return };
                 self.complete(client, Operation::ResumeWriting { inode, epoch, unsynced, is_overwrite: false });
-                let sync = Operation::Sync { inode, known_loss: Serial(0), is_appender: false, is_for_close: false, is_writing: false };
+                let sync = Operation::Sync { inode, known_loss: Serial(0), is_appender: false, is_for_close: false, is_writing: false, has_written: false };
                 self.call(client % CLIENTS + 1, None, vec![], sync);
             }
             Step::Collect(chains, chain, chunk) => {

@@ -43,6 +43,22 @@ def write_file(path, data, offset=None):
         os.close(descriptor)
 
 
+def overwrite(path: os.PathLike[str], data: bytes, offset: int) -> bool:
+    """As `write_file`, beside another host's mapping. Returns whether the first sync reported lost stores."""
+    descriptor, has_reported = os.open(path, os.O_WRONLY), False
+    try:
+        assert os.pwrite(descriptor, data, offset) == len(data), "a short write"
+        try:
+            os.fsync(descriptor)
+        except OSError as error:
+            assert error.errno == errno.EIO, error
+            has_reported = True
+            os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+    return has_reported
+
+
 def read_file(path, offset=0, length=-1):
     with open(path, "rb", buffering=0) as file:
         file.seek(offset)

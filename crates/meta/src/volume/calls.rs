@@ -397,9 +397,15 @@ impl Volume {
                 self.check_none_lost(client, *inode, Some(*oldest))?;
                 return Ok(Reply::Done);
             }
-            Operation::Sync { inode, known_loss, is_for_close, is_writing, .. } => {
-                let loss =
-                    self.sync_for_descriptor(waiter, *inode, *known_loss, *is_for_close, *is_writing)?;
+            Operation::Sync { inode, known_loss, is_for_close, is_writing, has_written, .. } => {
+                let loss = self.sync_for_descriptor(
+                    waiter,
+                    *inode,
+                    *known_loss,
+                    *is_for_close,
+                    *is_writing,
+                    *has_written,
+                )?;
                 return Ok(loss.map_or(Reply::Done, Reply::DroppedWrites));
             }
             Operation::TrimTail { inode } => return self.trim_tail(*inode, client).map(|()| Reply::Done),

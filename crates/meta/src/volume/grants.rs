@@ -277,9 +277,6 @@ impl Volume {
     fn wanted_mode(&mut self, context: CallContext, inode: InodeId, want: Want) -> Attempt<LeaseMode> {
         let client = context.client;
         self.tree.file(inode)?;
-        if matches!(want, Want::Write | Want::WriteSlice | Want::Own) {
-            self.give_up_lost_stores(inode);
-        }
         let hold = self.leases.get(inode, client).copied().unwrap_or_default();
         let enough = match hold.mode {
             LeaseMode::None => false,
@@ -396,6 +393,7 @@ impl Volume {
     }
 
     fn grant(&mut self, client: ClientId, inode: InodeId, mode: Option<LeaseMode>) -> InodeInfo {
+        let has_lost_stores = mode.and_then(LeaseMode::epoch).is_some() && self.note_overtaken_stores(inode);
         let serial = self.next_serial();
         let names = self.hold(client, inode, serial, mode);
         let quota_grant =
@@ -417,7 +415,7 @@ impl Volume {
             origins: self.tree.origins(inode),
             lost: pairs(stored.record.lost()),
             reported_loss: self.sync_state(inode).reported,
-            has_dropped_writes: self.sync_state(inode).dropped.is_some(),
+            has_dropped_writes: has_lost_stores || self.sync_state(inode).dropped.is_some(),
             is_unreadable: self.is_unreadable(inode),
             refused_span: self.refused_span(inode),
             watched_span: self.watched_span(inode),

@@ -11,9 +11,10 @@
 //! | Yes | Dropped writes | The file is incomplete |
 //! | No | One of them fails once, and the file stays readable | Nothing |
 //!
-//! A close does not ask the mappers, nor does the sync of a host that is writing the file. Its lease has overtaken their stores already, and
-//! lost ones went on record before it was granted, so that the host can [end the loss](super::rewrites) by saving the file anew.
-//! That is not done for a lease that only writes stores back, which can end no loss.
+//! A writer's lease has overtaken all stores, so its sync and its close ask no mapper, and only report the lost ones that expected stores.
+//! The writer can [end that loss](super::rewrites) by saving the file anew. A host that stores to its own mapping cannot, and is not told.
+
+use std::collections::BTreeMap;
 
 use catena_types::{ClientId, InodeId};
 use catena_wire::meta::{Claim, Serial};
@@ -21,6 +22,9 @@ use catena_wire::meta::{Claim, Serial};
 use super::leases::Right;
 use super::{Attempt, AttemptError, Volume};
 use crate::tree::{Change, Mapper, SessionState};
+
+/// When a write lease was first granted after each of these mappers had been lost. Later writes replace its stores.
+pub type Overtaken = BTreeMap<(InodeId, ClientId), Serial>;
 
 impl Volume {
     pub(super) fn add_mapper(&mut self, inode: InodeId, client: ClientId, expects_stores: bool) {
@@ -32,6 +36,7 @@ impl Volume {
     }
 
     pub(super) fn set_mapper(&mut self, inode: InodeId, client: ClientId, mapper: Option<Mapper>) {
+        self.overtaken_mappers.remove(&(inode, client));
         if self.tree.mappers.get(&(inode, client)) != mapper.as_ref() {
             self.change(Change::Mapper { inode, client, mapper });
         }
@@ -78,11 +83,32 @@ impl Volume {
         if self.waiters.with_stores(inode).is_empty() { Ok(()) } else { Err(AttemptError::Wait(inode)) }
     }
 
-    /// Records the stores of lost mappers as dropped. Call before the file is changed or vouched for.
+    /// As [`Self::collect_stores`], for a client that has written the file.
+    pub(super) fn report_overtaken_stores(&mut self, inode: InodeId, writer: ClientId) -> Attempt {
+        self.give_up_lost_stores(inode);
+        let has_returned = |(client, it): (ClientId, Mapper)| {
+            client != writer && it.expects_stores && it.is_unsettled && !self.is_absent(client)
+        };
+        if self.mappers_of(inode).any(has_returned) { Err(self.wait_for_time()) } else { Ok(()) }
+    }
+
+    /// Call before a write lease is granted. Returns whether its holder must ask before it vouches for the file.
+    pub(super) fn note_overtaken_stores(&mut self, inode: InodeId) -> bool {
+        for (client, _) in Vec::from_iter(self.lost_mappers(inode)) {
+            let serial = self.next_serial();
+            self.overtaken_mappers.entry((inode, client)).or_insert(serial);
+        }
+        self.mappers_of(inode)
+            .any(|(client, it)| it.expects_stores && (it.is_unsettled || self.is_lost(client)))
+    }
+
+    /// Records the stores of lost mappers as dropped.
     pub(super) fn give_up_lost_stores(&mut self, inode: InodeId) {
-        if self.lost_mappers(inode).any(|(_, it)| it.expects_stores) {
+        let overtaken_at = |client| self.overtaken_mappers.get(&(inode, client)).copied();
+        let lost = self.lost_mappers(inode).filter(|(_, it)| it.expects_stores);
+        if let Some(latest) = lost.map(|(client, _)| overtaken_at(client).unwrap_or(Serial(u64::MAX))).max() {
             self.forget_lost_mappers(inode);
-            self.record_dropped_stores(inode);
+            self.record_earlier_stores(inode, latest);
         }
     }
 

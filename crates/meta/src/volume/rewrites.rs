@@ -49,8 +49,19 @@ impl Volume {
         self.set_loss_extent(inode, LossExtent { dropped, since, missing, rewritten_from, ..old });
     }
 
+    /// As [`Self::record_dropped_stores`], for stores that were all made before `serial`.
+    pub(super) fn record_earlier_stores(&mut self, inode: InodeId, serial: Serial) {
+        let since = self.loss_extent(inode).since.max(serial);
+        self.record_dropped_stores(inode);
+        let extent = self.loss_extent(inode);
+        if since < extent.since {
+            self.set_loss_extent(inode, LossExtent { since, ..extent });
+        }
+    }
+
     /// For durable writes that were all made after the serial `began`.
     pub(super) fn record_rewritten(&mut self, inode: InodeId, began: Serial, ranges: &[(u64, u64)]) {
+        self.give_up_lost_stores(inode);
         let mut extent = self.loss_extent(inode);
         if began > extent.since && !extent.missing.is_empty() {
             for &(start, end) in ranges.iter().take(MAX_REWRITTEN_RANGES).filter(|(start, end)| start < end) {

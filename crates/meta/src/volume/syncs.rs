@@ -61,6 +61,7 @@ impl Volume {
         known_loss: Serial,
         is_for_close: bool,
         is_writing: bool,
+        has_written: bool,
     ) -> Attempt<Option<Serial>> {
         // A client may own the file only to read its pages.
         let is_shared_writer =
@@ -68,6 +69,8 @@ impl Volume {
         let asks_mappers = !is_for_close && !is_writing && !is_shared_writer;
         if asks_mappers {
             self.collect_stores(inode, Some(waiter.client))?;
+        } else if has_written {
+            self.report_overtaken_stores(inode, waiter.client)?;
         }
         let mut state = self.sync(waiter, inode)?;
         state.dropped.take_if(|_| is_for_close && self.unreported_loss(inode) == Unsynced::Appends);

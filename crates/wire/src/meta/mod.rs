@@ -769,6 +769,9 @@ pub enum Operation {
         /// The client has changed the file as its owner, or through a mapping that is still open. Since protocol version 12.
         #[serde(default)]
         is_writing: bool,
+        /// It has made writes, and no stores. Since protocol version 12.
+        #[serde(default)]
+        has_written: bool,
     },
     /// Says that a sync has reported a file's dropped writes to its caller. Renames then succeed, and so do syncs
     /// through descriptors that are opened later.

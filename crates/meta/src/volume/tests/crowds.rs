@@ -249,7 +249,14 @@ fn a_crowd_closes_a_log_while_its_appends_are_being_written() {
     assert_scales(|crowd| {
         let (inode, _) = crowd.share_file();
         let (known_loss, is_appender, is_writing) = (Serial(u64::MAX), false, false);
-        let close = Operation::Sync { inode, known_loss, is_appender, is_for_close: true, is_writing };
+        let close = Operation::Sync {
+            inode,
+            known_loss,
+            is_appender,
+            is_for_close: true,
+            is_writing,
+            has_written: true,
+        };
         let appends = crowd.all_send(|_| append(inode));
         steps_of(|| {
             let closes = crowd.all_send(|_| close.clone());
@@ -370,6 +377,7 @@ fn sync(inode: InodeId) -> Operation {
         is_appender: false,
         is_for_close: false,
         is_writing: false,
+        has_written: false,
     }
 }
 

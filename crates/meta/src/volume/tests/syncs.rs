@@ -17,6 +17,7 @@ fn sync(inode: InodeId) -> Operation {
         is_appender: false,
         is_for_close: false,
         is_writing: false,
+        has_written: false,
     }
 }
 
@@ -167,6 +168,7 @@ fn an_appender_that_a_new_leader_does_not_know_of_is_told_of_lost_appends() {
         is_appender: true,
         is_for_close: false,
         is_writing: false,
+        has_written: false,
     };
     assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
 }
@@ -242,6 +244,7 @@ fn an_appender_is_told_of_a_loss_that_it_could_not_prevent() {
         is_appender: true,
         is_for_close: false,
         is_writing: false,
+        has_written: false,
     };
     assert!(matches!(rig.call(B, appenders_sync), Ok(Reply::DroppedWrites(_))));
 }
