@@ -8,9 +8,10 @@
 
 **Cause.** The kernel tells a mount of no store, so [a host guesses](dead-reader-of-a-writable-mapping-counts-as-a-loss.md) whether it only loads. It looked for a page read whose whole second half was zeros. A read is up to 128 KiB, and one byte of another rank's hid every blank row in it.
 
-**Fix.** In a file that has changed within the hour, any aligned 64 bytes of zeros count, and so any blank row of 128 bytes. Older files keep the old test, since padded data sets are full of such runs.
+**Fix.** In a file that has changed within the hour, any page of zeros counts. If the file has gaps, as an array that was made by `truncate` does, so do any aligned 64 bytes, and so any blank row of 128 bytes. Older files keep the old test.
+The first version did not ask for gaps. An outside test of it showed that a dead reader of a new, padded shard then failed its appender's `close`, and kept it out of a snapshot's restore.
 
-**Cost.** If a host dies that mapped a padded data set for writing in the hour after it was made, a rename of it is refused until `sync FILE`.
+**Cost.** A host that maps such a file for writing in the hour after it was made, only to read it, counts as storing. If it dies, a rename of the file is refused until `sync FILE`.
 
 **What is left.** A first change to bytes that were not zeros, or to narrower rows, still fails only one call if its host dies before any write-back. `shutil.move` then copies the file without it. Taking every writable mapping for one that stores was tried, and made finished data sets unreadable.
 

@@ -179,15 +179,18 @@ def test_only_a_lasting_shared_lock_makes_a_mapping_count_as_shared_memory(lab: 
 def test_a_dead_hosts_loads_fail_one_call_and_its_stores_every_call(lab: Lab) -> None:
     lab.up()
     lab.path(0, "tree").mkdir()
-    loaded, stored = ["moved", "synced", "below", "padded"], ["blank", "flushed", "slice", "log", "rows"]
+    loaded = ["moved", "synced", "below", "padded", "finished"]
+    stored = ["blank", "flushed", "slice", "log", "rows"]
     paths = {name: lab.path(1, f"tree/{name}/shard") for name in loaded + stored}
     for name, path in paths.items():
         path.parent.mkdir()
         write_file(path, bytes(PAGE) if name in ("blank", "slice", "log") else b"d" * PAGE)
-    # Only in a file that has changed lately is a row of zeros one that its rank has yet to fill.
-    for name in "rows", "padded":
-        write_file(paths[name], bytes(128).ljust(PAGE, b"d"))
-    os.utime(paths["padded"], (1, 1))
+    # Only in a gap of a file that has changed lately is a narrow row of zeros one that its rank has yet to fill.
+    write_file(paths["padded"], bytes(128), 0)
+    for name in "rows", "finished":
+        os.truncate(paths[name], 0)
+        write_file(paths[name], b"d" * (PAGE - 128), 128)
+    os.utime(paths["finished"], (1, 1))
     for name in paths:
         file = os.open(lab.path(0, f"tree/{name}/shard"), os.O_RDWR | os.O_APPEND * (name == "log"))
         if name == "slice":
@@ -215,7 +218,8 @@ def test_a_dead_hosts_loads_fail_one_call_and_its_stores_every_call(lab: Lab) ->
     for name in stored:
         expect(move(paths[name].parent) == [True, True], f"the {name} file is published")
     expect(move(paths["moved"]) == move(paths["below"].parent) == [True, False], "not one rename fails")
-    expect(move(paths["padded"]) == [True, False], "the padding of a finished file is taken for blank rows")
+    for name in "padded", "finished":
+        expect(move(paths[name]) == [True, False], f"the zeros of the {name} file are taken for blank rows")
     synced = [is_eio(attempt(os.fsync, opened(paths["synced"]))) for _ in range(2)]
     expect(synced + move(paths["synced"])[:1] == [True, False, False], "not one sync fails")
 

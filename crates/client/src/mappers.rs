@@ -49,20 +49,29 @@ impl Mapper {
 
 /// For so long after its last change, a file may be an array that other ranks are still filling.
 const BEING_FILLED_SECONDS: u64 = 3600;
-/// Half of the narrowest row that is sure to be noticed. Shorter runs of zeros are common in any data.
-const BLANK_RUN: [u8; 64] = [0; 64];
+/// The aligned runs of zeros that count as a blank row. Padding has shorter ones, but is written, and so leaves no gap in its file.
+const BLANK_BYTES_IN_A_GAP: usize = 64;
+const BLANK_BYTES_ELSEWHERE: usize = 4096;
 
-/// The second half counts, because a new array's file may begin with a header. In one that is being filled, a single row may be blank.
-fn looks_blank(bytes: &[u8], is_being_filled: bool) -> bool {
-    !bytes.is_empty() && bytes[bytes.len() / 2..].iter().all(|&byte| byte == 0)
-        || is_being_filled && bytes.chunks_exact(BLANK_RUN.len()).any(|run| run == BLANK_RUN)
+impl State {
+    /// How many zeros may be a row that this host is about to fill, beside those that other hosts have filled.
+    fn blank_row_bytes(&self) -> Option<usize> {
+        let bytes = if self.attributes.gaps_end > 0 { BLANK_BYTES_IN_A_GAP } else { BLANK_BYTES_ELSEWHERE };
+        (self.seconds_since_modified() < BEING_FILLED_SECONDS).then_some(bytes)
+    }
+}
+
+/// The second half counts, because a new array's file may begin with a header.
+fn looks_blank(bytes: &[u8], row_bytes: Option<usize>) -> bool {
+    let is_zeros = |bytes: &[u8]| !bytes.is_empty() && bytes.iter().all(|&byte| byte == 0);
+    is_zeros(&bytes[bytes.len() / 2..]) || row_bytes.is_some_and(|row| bytes.chunks_exact(row).any(is_zeros))
 }
 
 impl Core {
     /// Call before `bytes` become pages.
     pub fn register_mapper(&self, inode: &Inode, bytes: &[u8]) -> Result<()> {
-        let is_being_filled = inode.state.lock().seconds_since_modified() < BEING_FILLED_SECONDS;
-        let is_blank = looks_blank(bytes, is_being_filled);
+        let row_bytes = inode.state.lock().blank_row_bytes();
+        let is_blank = looks_blank(bytes, row_bytes);
         let state = &mut inode.state.lock();
         state.stores.mapper.expects_stores |= is_blank && state.mappable_opens > 0;
         while let Some(report) = self.due_registration(state) {
