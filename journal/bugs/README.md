@@ -287,6 +287,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [SIGTERM loses writes after a program has restored its default](restored-handler-loses-writes-at-sigterm.md) | lost data |
 | [`restore table` erased the servers that the backup lacked](restored-table-erased-the-new-servers.md) | lost data |
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
+| [A job that resumed after a pause damaged its successor's file](resumed-job-damaged-its-successors-file.md) | lost data |
 | [A resync overwrote good copies of a block with a corrupt one](resync-overwrote-good-blocks.md) | lost data |
 | [A backup whose last request was retried counted as two](retried-backup-counted-twice.md) | lost data |
 | [A host that returned from a partition dropped its stores, and told nobody](returning-host-drops-its-stores-unreported.md) | lost data |

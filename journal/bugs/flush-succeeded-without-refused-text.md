@@ -21,5 +21,6 @@ Keeping a codec's bytes is unsafe: gzip skips its checksum for a write that rais
 
 **Left.** A codec that the program itself puts around the file, and that is no `io.IOBase`, is not found. The program gets that write's error, and no later one, as with an unbuffered local file.
 No search can end this. An object that holds the file and has a `write` method may be such a codec, or a logger that passes its lines straight on. The file sees the same calls from both, and failing the logger's `close` would report a loss that did not happen.
+A stateful encoding such as `iso2022_jp` likewise loses a shift sequence with a refused `write` past the file's start, because Python's encoder has already moved on.
 
 **Test.** `testing/regressions/test_refused_text.py`, where `test_close_fails_once_the_bytes_of_a_codec_that_is_no_stream_have_been_refused` is expected to fail.

@@ -8,8 +8,8 @@
 
 **Cause.** `revoke_leases` (`client/src/lease.rs`) fails the descriptors of any owner that has ever changed the file or may buffer writes, even if nothing was at risk.
 
-**Fix.** Meta notes a file's size and time when it takes a write lease from an expired session, and tells the returning client whether the file has been truncated or written since (`meta/src/volume/lapses.rs`).
-With no write at risk and no lock lost, the client takes the lease again in silence if nobody has written the file, or if all its writable descriptors append and nobody has truncated it (`client/src/lapses.rs`).
+**Fix.** Meta notes a file's size and time when it takes a write lease from an expired session, and tells the returning client whether the file has been truncated, renamed, removed or otherwise changed since (`meta/src/volume/lapses.rs`).
+With no write at risk and no lock lost, the client takes the lease again in silence if nobody has written the file, or if all its writable descriptors append and others have only written to it (`client/src/lapses.rs`).
 That includes an owner that was answering a recall when its host paused, and a shared write that was still waiting for its reservation.
 
 **Options that lost.** Going on whenever nothing was at risk needs no help from meta. But a job that was taken for dead would then write on in the checkpoint that its successor had rewritten and published.

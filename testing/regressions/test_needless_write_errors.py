@@ -57,26 +57,82 @@ def test_a_synced_log_goes_on_after_another_host_has_appended_during_a_pause(lab
     os.write(log := os.open(here, APPENDING), b"first\n")
     os.fsync(log)
     pause_during(lab, lambda: os.write(os.open(there, APPENDING), b"other\n"))
-    outcomes = [attempt(os.write, log, b"next\n"), attempt(os.close, log)]
-    expect(outcomes == [5, None], f"an append and the close give {outcomes}")
-    expect((found := read_file(there)) == b"first\nother\nnext\n", f"the log has {found!r}")
+    outcomes = [attempt(os.write, log, b"next\n") for _ in range(2)] + [attempt(os.close, log)]
+    expect(outcomes == [5, 5, None], f"two appends and the close give {outcomes}")
+    expect((found := read_file(there)) == b"first\nother\nnext\nnext\n", f"the log has {found!r}")
 
 
-@pytest.mark.parametrize("way", ["truncated", "overwritten"])
-def test_a_paused_writer_does_not_go_on_in_the_file_that_another_has_rewritten(lab: Lab, way: str) -> None:
-    def rewrite() -> None:
-        with open(there, "wb" if way == "truncated" else "r+b") as file:
-            file.write(b"new")
+def test_a_paused_writer_does_not_go_on_in_the_file_that_another_has_rewritten(lab: Lab) -> None:
+    def truncate(path: Path) -> None:
+        write_file(path, b"new")
 
+    def overwrite(path: Path) -> None:
+        write_file(path, b"new", 0)
+
+    def overwrite_and_keep_time(path: Path) -> None:
+        before = path.stat()
+        overwrite(path)
+        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+    def replace(path: Path) -> None:
+        path.stat()
+        path.unlink()
+        write_file(path, b"new")
+
+    def publish(path: Path) -> None:
+        path.stat()
+        path.rename(f"{path}.final")
+        write_file(path, b"new")
+
+    def write(file: int) -> None:
+        os.write(file, b"late")
+
+    def write_in_place(file: int) -> None:
+        fcntl.fcntl(file, fcntl.F_SETFL, 0)
+        os.pwrite(file, b"late", 0)
+
+    plain = os.O_WRONLY | os.O_CREAT
+    cases = [
+        (APPENDING, truncate, write),
+        (plain, overwrite, write),
+        (plain, overwrite_and_keep_time, write),
+        (plain, replace, write),
+        (APPENDING, replace, write),
+        (APPENDING, publish, write),
+        (APPENDING, overwrite, write_in_place),
+        (APPENDING, overwrite, lambda file: os.ftruncate(file, 1)),
+        (os.O_RDWR | os.O_CREAT | os.O_APPEND, overwrite, write),
+    ]
     lab.up()
-    here, there = lab.paths("checkpoint")
-    os.write(file := os.open(here, APPENDING if way == "truncated" else os.O_WRONLY | os.O_CREAT), b"old")
-    os.fsync(file)
-    pause_during(lab, rewrite)
-    outcome, found = attempt(os.write, file, b"late"), read_file(there)
-    expect(
-        isinstance(outcome, OSError) and found == b"new", f"the write gives {outcome!r}, leaving {found!r}"
-    )
+    files = [os.open(lab.path(0, str(number)), flags) for number, (flags, _, _) in enumerate(cases)]
+    for file in files:
+        os.write(file, b"old")
+        os.fsync(file)
+    pause_during(lab, lambda: [case[1](lab.path(1, str(number))) for number, case in enumerate(cases)])
+    for number, (file, (_, _, go_on)) in enumerate(zip(files, cases, strict=True)):
+        outcome, found = attempt(go_on, file), read_file(lab.path(1, str(number)))
+        is_stopped = isinstance(outcome, OSError) and found == b"new"
+        expect(is_stopped, f"case {number} gives {outcome!r}, leaving {found!r}")
+
+
+def test_a_suspended_job_does_not_append_to_the_file_that_another_has_rewritten(lab: Lab) -> None:
+    program = """if True:
+        import catena, contextlib, signal
+        log = catena.Client(read_proxy=False).open("/log", "ab")
+        log.append(b"old")
+        log.fsync()
+        signal.raise_signal(signal.SIGSTOP)
+        for _ in range(3):
+            with contextlib.suppress(OSError):
+                log.append(b"late")
+    """
+    lab.up(mounts=1)
+    job = lab.spawn_python(program)
+    wait_until(lambda: is_suspended(job.pid), "the job is suspended")
+    in_thread(write_file, lab.path(0, "log"), b"new").result()
+    job.kill(signal.SIGCONT)
+    assert job.result().status == 0, job.output()
+    expect((found := read_file(lab.path(0, "log"))) == b"new", f"the file has {found!r}")
 
 
 @pytest.mark.parametrize("kind", ["synced", "unsynced"])

@@ -384,6 +384,7 @@ impl Core {
         }
         let errors_at_start = state.errors.counts();
         let check = |state: &State| match file {
+            Some(file) if changes.size.is_some() => file.check_overwrites(state),
             Some(file) => file.check_writes(state),
             None if changes.size.is_some() => state.errors.check_reads_since(&errors_at_start),
             None => Ok(()),

@@ -24,6 +24,7 @@ use crate::execution::Execution;
 use crate::following::Following;
 use crate::handle::errors::{ErrorCounts, FileErrors};
 use crate::handle::locks::HeldLocks;
+use crate::lapses::Lapses;
 use crate::late_grants::LateGrants;
 use crate::names::checks::{Checks, Lookups};
 use crate::names::prefetch::Prefetcher;
@@ -139,8 +140,7 @@ pub(crate) struct State {
     pub committing_epoch: Option<Epoch>,
     /// The epoch of the last ownership that ended. A late grant of that epoch is ignored.
     pub ended_epoch: Epoch,
-    /// The epoch of the last write lease that meta has taken without giving its descriptors [a reason to fail](crate::lapses).
-    pub resumable_epoch: Option<Epoch>,
+    pub lapses: Lapses,
     /// A thread is giving up the lease mode. No other thread may start to use the mode, or to give it up.
     pub is_giving_up_mode: bool,
     /// Until then the mode is not given up under a read in progress, because one of them has had to start again.
@@ -261,7 +261,7 @@ impl State {
             owner: None,
             committing_epoch: None,
             ended_epoch: Epoch(0),
-            resumable_epoch: None,
+            lapses: Lapses::default(),
             is_giving_up_mode: false,
             readers_awaited_until: Moment::ZERO,
             late_grants: LateGrants::default(),

@@ -321,9 +321,8 @@ impl Core {
     fn revoke_leases(&self, inode: &Inode, with_locks: bool, lapse: Option<Lapse>) {
         let mut state = inode.state.lock();
         let has_lost_lock = with_locks && state.locks.holds_any();
-        let epoch = state.committing_epoch.or(state.mode.epoch());
-        state.resumable_epoch = epoch.filter(|_| !has_lost_lock && state.may_resume_after(lapse));
-        if has_lost_lock || state.mode.epoch().is_some() && state.is_failed_by_lapse() {
+        state.record_lapse(lapse, self.handles.newest());
+        if has_lost_lock || state.is_failed_by_lapse() {
             tracing::error!(inode = %inode.id, "{}; its open descriptors will fail", meta::Error::Revoked);
             state.errors.lose();
         }

@@ -9,7 +9,7 @@ use catena_os::collections::HashMap;
 use catena_os::{Mutex, RwLock};
 use catena_recovery::RecoveryTable;
 use catena_types::InodeId;
-use catena_wire::meta::{Kind, Serial};
+use catena_wire::meta::{self, Kind, Serial};
 use rustix::io::Errno;
 
 use super::cursor::{DirectoryCursor, DirectoryEntry};
@@ -183,6 +183,12 @@ impl OpenFile {
 
     pub fn check_writes(&self, state: &State) -> Result<()> {
         state.errors.check_writes_since(&self.errors_at_open)
+    }
+
+    /// As [`Self::check_writes`], for a change that could replace or cut another client's bytes.
+    pub fn check_overwrites(&self, state: &State) -> Result<()> {
+        self.check_writes(state)?;
+        if state.lapses.may_only_append(self.handle) { Err(meta::Error::Revoked.into()) } else { Ok(()) }
     }
 
     /// Call when a write or a sync fails with the inode's latest error.
@@ -409,6 +415,11 @@ impl HandleTable {
             *file.known_loss.lock() = saved.loss;
             *file.saved_known_loss.lock() = Some(saved);
         }
+    }
+
+    /// No open handle has a higher number.
+    pub fn newest(&self) -> Handle {
+        Handle(self.numbers.lock().latest)
     }
 
     fn next_number(&self) -> Result<u64> {

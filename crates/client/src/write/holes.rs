@@ -158,7 +158,7 @@ impl Core {
         let mut has_asked_for_trim = false;
         loop {
             self.lease(inode, &mut state, Want::Own)?;
-            file.check_writes(&state)?;
+            file.check_overwrites(&state)?;
             if crate::lost_locks::check_caller_unlocking(&mut state)? {
                 continue;
             }
@@ -188,7 +188,7 @@ impl Core {
         // left an unhealthy chain. If this host were lost before the copy is committed, the punched bytes would reappear.
         if range.start < state.attributes.size {
             self.sync(inode, &mut state).map_err(Error::after_partial_change)?;
-            file.check_writes(&state)?;
+            file.check_overwrites(&state)?;
         }
         // The zeros may lie in another host's write, whose growth has yet to reach the followers.
         let size = state.attributes.size.max(min_size);

@@ -312,7 +312,15 @@ impl Write<'_> {
     }
 
     fn check_errors(&self, state: &State) -> Result<()> {
-        if self.resumes_a_log { self.file.check_appends(state) } else { self.file.check_writes(state) }
+        match self.position {
+            // Such a caller can open the file again. A library's last flush must not land in a successor's file.
+            Position::End if self.resumes_a_log && state.lapses.is_superseded(self.file.handle) => {
+                self.file.check_writes(state)
+            }
+            _ if self.resumes_a_log => self.file.check_appends(state),
+            Position::At(_) => self.file.check_overwrites(state),
+            _ => self.file.check_writes(state),
+        }
     }
 
     /// Only an owner knows the size, so for any other client this is a guess.
@@ -453,7 +461,8 @@ impl Core {
             // The program could otherwise rename the file before meta has heard of this write.
             write.write_options.accepted.take_if(|_| state.span_to_report(file).is_some());
             let position = write.position;
-            let is_uncertain = matches!(position, Position::FromKernel(offset) if !offset.is_certain(state));
+            let may_only_append = state.lapses.may_only_append(file.handle);
+            let is_uncertain = matches!(position, Position::FromKernel(offset) if may_only_append || !offset.is_certain(state));
             if let Some(offset) = position.offset().filter(|_| !is_uncertain) {
                 state.frozen.check_not_lost(&(offset..offset.saturating_add(write.bytes.len() as u64)))?;
                 if !self.check_step(&file.inode, state, offset)? {
@@ -468,6 +477,7 @@ impl Core {
                             write.write_options.moved.inspect(|moved| moved());
                             Position::AnyEnd
                         }
+                        WriteKind::Unknown if may_only_append => return Err(meta::Error::Revoked.into()),
                         WriteKind::Unknown => {
                             self.check_size(state, write, kernel_offset)?;
                             position

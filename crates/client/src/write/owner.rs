@@ -340,7 +340,7 @@ impl Core {
                 Err(error)
                     if error.is(meta::Error::Revoked)
                         && !has_writes_at_risk
-                        && state.resumable_epoch == Some(epoch) => {}
+                        && state.lapses.may_resume(epoch) => {}
                 Err(error) => {
                     if has_writes_at_risk {
                         record_dropped_writes(inode, state, error);

@@ -13,14 +13,17 @@ use catena_wire::meta::{Claim, Lapse, Timestamp};
 use super::Volume;
 use crate::tree::{FIRST_CLIENT, LAST_CLIENT};
 
-/// The write leases that were taken from expired sessions. An entry ends with its hold, or when the file is cut.
+/// The write leases that were taken from expired sessions. An entry ends with its hold, or when the file is superseded.
 #[derive(Debug, Default)]
 pub struct Lapses(BTreeMap<(InodeId, ClientId), TakenLease>);
+
+/// The time of the last change is there because a writer can put the modification time back.
+type SizeAndTimes = (u64, Timestamp, Timestamp);
 
 #[derive(Debug)]
 struct TakenLease {
     epoch: Epoch,
-    size_and_time: (u64, Timestamp),
+    size_and_times: SizeAndTimes,
 }
 
 impl Lapses {
@@ -28,7 +31,8 @@ impl Lapses {
         self.0.remove(&(inode, client));
     }
 
-    pub fn record_cut(&mut self, inode: InodeId) {
+    /// For a file that is truncated, renamed or removed, as a job's successor would do.
+    pub fn record_superseded(&mut self, inode: InodeId) {
         self.0.extract_if((inode, FIRST_CLIENT)..=(inode, LAST_CLIENT), |_, _| true).for_each(drop);
     }
 }
@@ -38,9 +42,9 @@ impl Volume {
     pub(super) fn record_lapse(&mut self, inode: InodeId, client: ClientId) {
         if self.tree.is_expired(client)
             && let Some(epoch) = self.hold_or_default(inode, client).mode.epoch()
-            && let Some(size_and_time) = self.size_and_time(inode)
+            && let Some(size_and_times) = self.size_and_times(inode)
         {
-            self.lapses.0.insert((inode, client), TakenLease { epoch, size_and_time });
+            self.lapses.0.insert((inode, client), TakenLease { epoch, size_and_times });
         }
     }
 
@@ -49,11 +53,13 @@ impl Volume {
         let taken = self.lapses.0.get(&(inode, client)).filter(|it| claim.mode.epoch() == Some(it.epoch))?;
         // A present writer's changes may not have reached this leader yet.
         let has_writer = self.tree.writers_of(inode).next().is_some();
-        let is_written = has_writer || self.size_and_time(inode) != Some(taken.size_and_time);
+        let is_written = has_writer || self.size_and_times(inode) != Some(taken.size_and_times);
         Some(Lapse { inode, is_written })
     }
 
-    fn size_and_time(&self, inode: InodeId) -> Option<(u64, Timestamp)> {
-        self.tree.file(inode).ok().map(|file| (file.record.size, file.record.modified))
+    /// `None` for a file that has no name.
+    fn size_and_times(&self, inode: InodeId) -> Option<SizeAndTimes> {
+        let file = self.tree.file(inode).ok().filter(|file| file.record.links > 0)?;
+        Some((file.record.size, file.record.modified, file.record.changed))
     }
 }

@@ -490,6 +490,7 @@ impl Volume {
     }
 
     fn moved_to(&mut self, inode: InodeId, path: Path) {
+        self.lapses.record_superseded(inode);
         let wall = self.now.wall;
         self.update(inode, |record| {
             record.changed = wall;
@@ -500,6 +501,7 @@ impl Volume {
     }
 
     pub(super) fn drop_link(&mut self, inode: InodeId) {
+        self.lapses.record_superseded(inode);
         let wall = self.now.wall;
         self.update(inode, |record| {
             record.links = if record.kind == Kind::Directory { 0 } else { record.links - 1 };

@@ -379,7 +379,7 @@ impl Volume {
         }
         self.forget_refused_writes(inode, size..u64::MAX);
         if size < old_size || size == 0 {
-            self.lapses.record_cut(inode);
+            self.lapses.record_superseded(inode);
         }
         self.cut_followed_sizes(inode, size);
         self.truncate_gaps(inode, size);

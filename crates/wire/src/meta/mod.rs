@@ -314,8 +314,8 @@ pub struct Joined {
     /// The sessions that this one took over had all expired, so names that they had leased may have changed unknown to them.
     #[serde(default)]
     pub follows_expiry: bool,
-    /// The files in `lost` that nobody has truncated since their write leases were taken. Descriptors that had no write at
-    /// risk may be able to go on. Since protocol version 12.
+    /// The files in `lost` that nobody has truncated, renamed or removed since their write leases were taken. Descriptors that
+    /// had no write at risk may be able to go on. Since protocol version 12.
     #[serde(default)]
     pub lapses: Vec<Lapse>,
 }
@@ -325,7 +325,7 @@ pub struct Joined {
 pub struct Lapse {
     /// The file concerned.
     pub inode: InodeId,
-    /// Another client has written the file, or may be writing it.
+    /// Another client has changed the file, or may be writing it.
     pub is_written: bool,
 }
 
