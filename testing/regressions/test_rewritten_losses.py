@@ -59,7 +59,8 @@ def test_a_rewrite_does_not_end_a_later_loss(lab: Lab) -> None:
     lab.up()
     lose_writes(lab, {"draft": [0]})
     here, there = lab.paths("draft")
-    assert is_eio(save(there, bytes(HALF)))
+    # On another host, this could make the file shared, and the next write would then not be buffered.
+    assert is_eio(save(here, bytes(HALF)))
     os.pwrite(opened(here), b"lost", 0)
     lab.crash("mount-0")
     expect(is_eio(closed := save(there, bytes(HALF), HALF)), f"the close gives {closed!r}")
