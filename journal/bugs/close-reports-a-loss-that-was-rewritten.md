@@ -12,6 +12,7 @@ This came with [the fix that has a `close` cover other hosts](close-ignored-anot
 **Fix.** A loss has ranges (`meta/src/volume/rewrites.rs`). It begins as the whole file, and ends when all of that has been written again or cut off, by any hosts.
 An owner now says whether it will buffer past the size of its last commit. If it did not, the loss ends at that size. If it did, the loss has no end until a truncate gives it one.
 A host notes its writes to such a file, and reports them once they are durable, at its next sync, `close`, rename or link of the file (`client/src/rewrites.rs`).
+At first a crashed mount kept its own error after a whole rewrite if another host had written a slice before it, since the file was dated by its earliest rewrite. A report that covers the file now replaces that date.
 
 **Cost.** An owner that first overwrites and then grows a file makes one more request for each commit, which needs no commit itself. A new file and a log pay nothing. A sync of a file with a loss makes one more commit.
 Meta keeps a small record for each file that has had a loss, until the file is deleted.

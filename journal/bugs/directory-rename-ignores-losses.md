@@ -39,9 +39,12 @@ A sync makes other hosts drop the pages that they have mapped for writing, unles
 **Another writer's sync and `close`** at first ignored a lost mapper, since that writer may be saving the file anew. Now that [rewriting ends a loss](close-reports-a-loss-that-was-rewritten.md), a write lease says that a mapper is lost, and meta records its stores as dropped at the writer's sync or `close`, dated by that lease. A truncate records them at once.
 So a partial overwrite beside a dead or cut-off mapper fails one `fsync`, and each `close` before that, even if the mapper had synced its stores.
 We first recorded them at the grant. A cut-off host that had only loaded zeros then got `EIO` from `msync` after any other host's write, which an older test caught.
+We then counted every mapper that expected stores. An outside test showed that LMDB's first commit after a host's death gave `EIO`, since its read-only mapping looks blank, and so did every `close` of a shard that a dead host had only read.
+So a writer hears only of mappers that have written pages back, which costs such a mapper one more commit.
 
-**Still open.** A host that only stores to its own mapping is not told by its `msync`, `fsync` or `close`. That was built, and the random fault test found each survivor's `msync` failing after another mapper's death, although that mapper had synced.
+**Still open.** A writer is not told of a host that died before its first write-back had been registered. Nothing then tells that host from one that only loaded, and the attempt above failed healthy jobs.
+A host that only stores to its own mapping is not told by its `msync`, `fsync` or `close`. That was built, and the random fault test found each survivor's `msync` failing after another mapper's death, although that mapper had synced.
 Such a host can never end the loss by rewriting, and the kernel sends the same request for an `msync` of its own page as for an `fsync`. Its rename or link of the file does fail.
 
 **Test.** `test_a_directorys_rename_reports_another_hosts_dropped_stores`, `test_another_hosts_sync_or_rename_reports_dropped_stores` and `test_a_directorys_rename_fails_until_the_loss_below_it_is_cleared` in `testing/regressions/test_silent_hosts.py`.
-`testing/regressions/test_unsaved_stores.py` has those of mappings. `test_a_mappers_sync_reports_a_dead_hosts_stores` there shows what is open.
+`testing/regressions/test_unsaved_stores.py` has those of mappings. `test_a_writers_sync_reports_a_dead_hosts_first_stores` and `test_a_mappers_sync_reports_a_dead_hosts_stores` there show what is open.

@@ -368,7 +368,7 @@ def test_a_writable_mapping_gives_no_old_bytes_while_one_thread_drops_its_pages(
     write_file(there, OLD, size - len(OLD))
     mapper = Worker(prepare, seconds=200)
     lab.do("cut", "mount-0")
-    overwrite(there, NEW, size - len(OLD))
+    write_file(there, NEW, size - len(OLD))
     expect(mapper.ask(seconds=1) != OLD, "a load gives the old bytes after another host's synced write")
 
 

@@ -64,3 +64,11 @@ def test_a_rewrite_does_not_end_a_later_loss(lab: Lab) -> None:
     os.pwrite(opened(here), b"lost", 0)
     lab.crash("mount-0")
     expect(is_eio(closed := save(there, bytes(HALF), HALF)), f"the close gives {closed!r}")
+
+
+def test_a_whole_rewrite_ends_a_hosts_own_error_after_another_hosts_slice(lab: Lab) -> None:
+    lab.up()
+    lose_writes(lab, {"draft": [0]})
+    here, there = lab.paths("draft")
+    assert is_eio(save(there, bytes(HALF)))
+    expect((closed := save(here, bytes(2 * HALF))) is None, f"the close gives {closed!r}")

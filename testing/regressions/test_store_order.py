@@ -19,7 +19,6 @@ from harness import (
     in_process,
     in_thread,
     metric,
-    overwrite,
     read_file,
     write_file,
 )
@@ -42,8 +41,8 @@ def test_a_returning_hosts_store_replaces_no_later_write(lab: Lab, fault: str) -
     for _, mapping, _ in mapped.values():
         mapping.store(0, STORED)
     lab.do(fault, "mount-0")
-    for call in [in_thread(overwrite, lab.path(1, name), data, 0) for name, (_, data) in written.items()]:
-        expect(call.result() == (fault != "crash"), "the writer must hear of lost stores, and of no others")
+    for call in [in_thread(write_file, lab.path(1, name), data, 0) for name, (_, data) in written.items()]:
+        call.result()
     if fault != "crash":
         lab.do({"cut": "heal", "pause": "resume"}[fault], "mount-0")
     for name, (_, mapping, _) in mapped.items():

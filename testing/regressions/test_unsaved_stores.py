@@ -103,7 +103,10 @@ def test_a_sync_reports_a_dead_hosts_stores(lab: Lab) -> None:
 def test_a_writers_sync_or_close_reports_a_dead_hosts_stores_unless_it_has_replaced_them(lab: Lab) -> None:
     lab.up()
     for name in "sync", "close", "cut", "rewrite":
-        mapped_shard(lab, name, is_old=name == "close")
+        mapping = mapped_shard(lab, name)
+        # The write has the page written back and dropped, so meta hears of the stores before the next one.
+        write_file(lab.path(1, f"{name}/shard"), b"w", PAGE - 1)
+        mapping.store(0, b"second")
     lab.kill("mount-0")
     shards = {name: opened(lab.path(1, f"{name}/shard")) for name in ("sync", "close", "cut", "rewrite")}
     for name in "sync", "close":
@@ -125,6 +128,24 @@ def test_the_sync_of_a_host_that_has_only_loaded_reports_a_dead_hosts_stores(lab
         shard = opened(lab.path(1, f"{name}/shard"))
         assert Mapping(shard, PAGE).load(0, 6) == bytes(6)
         expect(is_eio(synced := attempt(os.fsync, shard)), f"the sync of the {name} file gives {synced}")
+
+
+def test_a_writer_hears_nothing_of_a_dead_host_that_has_only_loaded_zeros(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("database")
+    write_file(there, bytes(PAGE))
+    assert Mapping(opened(here), PAGE, writable=False).load(0, 1) == bytes(1)
+    lab.kill("mount-0")
+    expect((outcome := attempt(write_file, there, b"commit", 0, seconds=60)) is None, f"it gives {outcome!r}")
+
+
+@known_issue("directory-rename-ignores-losses")
+def test_a_writers_sync_reports_a_dead_hosts_first_stores(lab: Lab) -> None:
+    lab.up()
+    mapped_shard(lab, "draft")
+    lab.kill("mount-0")
+    os.pwrite(shard := opened(lab.path(1, "draft/shard")), b"tail", 9)
+    expect(is_eio(synced := attempt(os.fsync, shard)), f"the sync gives {synced}")
 
 
 @known_issue("directory-rename-ignores-losses")

@@ -82,7 +82,11 @@ impl Core {
 
     fn due_registration(&self, state: &State) -> Option<MappingReport> {
         let Mapper { expects_stores, registered, .. } = state.stores.mapper;
-        let report = if expects_stores { MappingReport::ExpectsStores } else { MappingReport::Writable };
+        let report = match expects_stores {
+            _ if state.stores.has_stored => MappingReport::HasStored,
+            true => MappingReport::ExpectsStores,
+            false => MappingReport::Writable,
+        };
         (state.mappable_opens > 0 && registered != Some(report) && self.stores_flaws()).then_some(report)
     }
 

@@ -469,6 +469,8 @@ pub struct Mapper {
     pub expects_stores: bool,
     /// It has returned from an expiry, and has yet to say whether that has cost it stores.
     pub is_unsettled: bool,
+    /// It has written pages back, so `expects_stores` is no guess.
+    pub has_stored: bool,
 }
 
 /// The space that `fallocate` has set aside for a file.

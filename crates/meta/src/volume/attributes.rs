@@ -59,7 +59,7 @@ impl Volume {
         if let Some(size) = size {
             let (is_cut, preallocated) =
                 (size <= self.tree.inodes[&inode].record.size, self.quota_ledger.preallocated_to(inode));
-            self.give_up_lost_stores(inode);
+            self.give_up_known_stores(inode);
             self.resize(inode, size)?;
             if !changes.only_grow {
                 self.cut_loss(inode, size);

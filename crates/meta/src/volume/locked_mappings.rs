@@ -35,8 +35,9 @@ impl Volume {
             MappingReport::PlainUser => return self.unspoil_if_unused(inode),
             MappingReport::UnreportedLoss => return self.record_dropped_stores(inode),
             MappingReport::RefusedStores => return self.record_refused_stores(inode),
-            MappingReport::Writable => return self.add_mapper(inode, client, false),
-            MappingReport::ExpectsStores => return self.add_mapper(inode, client, true),
+            MappingReport::Writable | MappingReport::ExpectsStores | MappingReport::HasStored => {
+                return self.add_mapper(inode, client, report);
+            }
             MappingReport::Settled => return self.set_mapper_unsettled(inode, client, false),
             MappingReport::Closed => return self.set_mapper(inode, client, None),
             // The sync that reports the loss clears it, as for any dropped write.

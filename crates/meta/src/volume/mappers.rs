@@ -11,13 +11,14 @@
 //! | Yes | Dropped writes | The file is incomplete |
 //! | No | One of them fails once, and the file stays readable | Nothing |
 //!
-//! A writer's lease has overtaken all stores, so its sync and its close ask no mapper, and only report the lost ones that expected stores.
+//! A writer's lease has overtaken all stores, so its sync and its close ask no mapper, and only report the lost ones that have stored.
+//! A guess from blank pages would fail the next commit of a database that maps its file only to read it.
 //! The writer can [end that loss](super::rewrites) by saving the file anew. A host that stores to its own mapping cannot, and is not told.
 
 use std::collections::BTreeMap;
 
 use catena_types::{ClientId, InodeId};
-use catena_wire::meta::{Claim, Serial};
+use catena_wire::meta::{Claim, MappingReport, Serial};
 
 use super::leases::Right;
 use super::{Attempt, AttemptError, Volume};
@@ -27,10 +28,11 @@ use crate::tree::{Change, Mapper, SessionState};
 pub type Overtaken = BTreeMap<(InodeId, ClientId), Serial>;
 
 impl Volume {
-    pub(super) fn add_mapper(&mut self, inode: InodeId, client: ClientId, expects_stores: bool) {
+    pub(super) fn add_mapper(&mut self, inode: InodeId, client: ClientId, report: MappingReport) {
         if self.tree.file(inode).is_ok() {
             let mut mapper = self.tree.mappers.get(&(inode, client)).copied().unwrap_or_default();
-            mapper.expects_stores |= expects_stores;
+            mapper.expects_stores |= report != MappingReport::Writable;
+            mapper.has_stored |= report == MappingReport::HasStored;
             self.set_mapper(inode, client, Some(mapper));
         }
     }
@@ -85,9 +87,9 @@ impl Volume {
 
     /// As [`Self::collect_stores`], for a client that has written the file.
     pub(super) fn report_overtaken_stores(&mut self, inode: InodeId, writer: ClientId) -> Attempt {
-        self.give_up_lost_stores(inode);
+        self.give_up_known_stores(inode);
         let has_returned = |(client, it): (ClientId, Mapper)| {
-            client != writer && it.expects_stores && it.is_unsettled && !self.is_absent(client)
+            client != writer && it.has_stored && it.is_unsettled && !self.is_absent(client)
         };
         if self.mappers_of(inode).any(has_returned) { Err(self.wait_for_time()) } else { Ok(()) }
     }
@@ -98,12 +100,18 @@ impl Volume {
             let serial = self.next_serial();
             self.overtaken_mappers.entry((inode, client)).or_insert(serial);
         }
-        self.mappers_of(inode)
-            .any(|(client, it)| it.expects_stores && (it.is_unsettled || self.is_lost(client)))
+        self.mappers_of(inode).any(|(client, it)| it.has_stored && (it.is_unsettled || self.is_lost(client)))
+    }
+
+    /// As [`Self::give_up_lost_stores`], if one of those mappers is known to have stored.
+    pub(super) fn give_up_known_stores(&mut self, inode: InodeId) {
+        if self.lost_mappers(inode).any(|(_, it)| it.has_stored) {
+            self.give_up_lost_stores(inode);
+        }
     }
 
     /// Records the stores of lost mappers as dropped.
-    pub(super) fn give_up_lost_stores(&mut self, inode: InodeId) {
+    fn give_up_lost_stores(&mut self, inode: InodeId) {
         let overtaken_at = |client| self.overtaken_mappers.get(&(inode, client)).copied();
         let lost = self.lost_mappers(inode).filter(|(_, it)| it.expects_stores);
         if let Some(latest) = lost.map(|(client, _)| overtaken_at(client).unwrap_or(Serial(u64::MAX))).max() {

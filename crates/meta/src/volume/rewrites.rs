@@ -61,13 +61,15 @@ impl Volume {
 
     /// For durable writes that were all made after the serial `began`.
     pub(super) fn record_rewritten(&mut self, inode: InodeId, began: Serial, ranges: &[(u64, u64)]) {
-        self.give_up_lost_stores(inode);
+        self.give_up_known_stores(inode);
         let mut extent = self.loss_extent(inode);
         if began > extent.since && !extent.missing.is_empty() {
             for &(start, end) in ranges.iter().take(MAX_REWRITTEN_RANGES).filter(|(start, end)| start < end) {
                 extent.missing = without(&extent.missing, start..end);
             }
-            extent.rewritten_from = Some(began.min(extent.rewritten_from.unwrap_or(began)));
+            let is_whole = ranges.first().is_some_and(|it| it.0 == 0 && it.1 >= self.whole_file(inode).end);
+            let earlier = extent.rewritten_from.filter(|_| !is_whole);
+            extent.rewritten_from = Some(began.min(earlier.unwrap_or(began)));
             self.shrink_loss(inode, extent);
         }
     }

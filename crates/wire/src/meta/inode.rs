@@ -330,10 +330,12 @@ pub enum MappingReport {
     Writable,
     /// It no longer has the file open for writing, and its stores are durable or reported.
     Closed,
-    /// As `Writable`, if the pages are blank, or some have been written back.
+    /// As `Writable`, if the pages are blank.
     ExpectsStores,
     /// The pages from before its session expired are gone, and any loss of their stores is reported.
     Settled,
+    /// As `ExpectsStores`, if some pages have been written back.
+    HasStored,
 }
 
 impl MappingReport {
@@ -343,9 +345,12 @@ impl MappingReport {
             Self::Mapped | Self::LostStores | Self::PlainUser | Self::UnreportedLoss | Self::ReportedLoss => {
                 Feature::LockedMappings
             }
-            Self::RefusedStores | Self::Writable | Self::Closed | Self::ExpectsStores | Self::Settled => {
-                Feature::StoredFlaws
-            }
+            Self::RefusedStores
+            | Self::Writable
+            | Self::Closed
+            | Self::ExpectsStores
+            | Self::Settled
+            | Self::HasStored => Feature::StoredFlaws,
         }
     }
 }
