@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
-from harness import PAGE, Lab, attempt, expect, read_file, write_file
+from harness import PAGE, Lab, attempt, expect, read_file
 from test_lost_locks import is_eio
 from test_mapped_stores import opened
 from test_short_saves import beside
@@ -22,8 +22,9 @@ def save(path: Path, data: bytes, offset: int = 0, size: int | None = None) -> o
 
 def lose_writes(lab: Lab, offsets: dict[str, list[int]]) -> None:
     for name, starts in offsets.items():
-        write_file(lab.path(0, name), b"o" * 2 * HALF)
-        file = opened(lab.path(0, name))
+        # With one descriptor, since the late release of another would sync these writes.
+        os.write(file := opened(lab.path(0, name)), b"o" * 2 * HALF)
+        os.fsync(file)
         for start in starts:
             os.pwrite(file, b"lost", start)
     lab.crash("mount-0")
@@ -59,9 +60,9 @@ def test_a_rewrite_does_not_end_a_later_loss(lab: Lab) -> None:
     lab.up()
     lose_writes(lab, {"draft": [0]})
     here, there = lab.paths("draft")
-    # On another host, this could make the file shared, and the next write would then not be buffered.
-    assert is_eio(save(here, bytes(HALF)))
-    os.pwrite(opened(here), b"lost", 0)
+    os.pwrite(file := opened(here), bytes(HALF), 0)
+    assert is_eio(attempt(os.close, os.dup(file)))
+    os.pwrite(file, b"lost", 0)
     lab.crash("mount-0")
     expect(is_eio(closed := save(there, bytes(HALF), HALF)), f"the close gives {closed!r}")
 
