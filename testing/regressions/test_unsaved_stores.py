@@ -206,7 +206,7 @@ def test_a_dead_hosts_loads_fail_one_call_and_its_stores_every_call(lab: Lab) ->
     for name, path in paths.items():
         path.parent.mkdir()
         write_file(path, bytes(PAGE) if name in ("blank", "slice", "log") else b"d" * PAGE)
-    # Only in a gap of a file that has changed lately is a narrow row of zeros one that its rank has yet to fill.
+    # A narrow row of zeros counts as unfilled only in a gap of a file that has changed lately.
     write_file(paths["padded"], bytes(128), 0)
     for name in "rows", "finished":
         os.truncate(paths[name], 0)
