@@ -40,6 +40,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [While a volume is down, its root's owner can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md) | broken promise |
 | [A punch takes room, even another file's preallocated room](punch-takes-preallocated-room.md) | broken promise |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
+| [A remount is refused while thousands of files are being written](remount-is-refused-with-many-written-files.md) | needless error |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
 | [`sendfile` can give `EAGAIN` from a descriptor with `O_DIRECT`](sendfile-gives-eagain-after-a-long-read.md) | broken promise |
@@ -58,6 +59,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [`rm` and `shutil.move` that waited through a restore destroyed the only whole checkpoint](tools-outlast-a-restore.md) | lost data |
 | [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
+| [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
 | [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
 | [A sync in a read-only container clears another user's record of lost writes](read-only-bind-mount-clears-a-loss.md) | wrong answer |
@@ -420,7 +422,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A mapping stays stale on a cut-off host whose mount can start no thread](mapping-stays-stale-without-threads.md) | wrong answer |
-| [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
 | [After a merge, a snapshot's open files keep their old bytes](merge-leaves-snapshot-pages.md) | wrong answer |
 | [After a crash or an upgrade, the mount can write to a reader's memory outside its buffers](mount-writes-to-a-readers-memory.md) | wrong answer |
 | [A move between volumes can drop a change of owner or of extended attributes](move-between-volumes-drops-a-change-of-owner.md) | wrong answer |

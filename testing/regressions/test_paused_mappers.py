@@ -27,6 +27,7 @@ from harness import (
     freeze,
     in_process,
     in_thread,
+    known_issue,
     libc,
     metric,
     overwrite,
@@ -41,6 +42,7 @@ from test_short_of_resources import STACK_BYTES, refuse_threads
 OLD, NEW = b"old", b"new"
 LAST = 2000 * PAGE
 MADV_RANDOM, MADV_POPULATE_READ, PUNCH_HOLE = 1, 22, 3
+CLONE_NEWNS, MS_REC, MS_PRIVATE = 0x20000, 0x4000, 0x40000
 FIRST_PID_NAMESPACE = 0xEFFF_FFFC
 PTRACE_CONT, PTRACE_SEIZE, WAIT_FOR_ALL = 7, 0x4206, 0x40000000
 
@@ -144,6 +146,27 @@ def test_a_mapping_through_an_overlay_on_a_symbolic_link_gives_no_old_bytes(lab:
 
 def test_sendfile_through_an_overlay_on_a_relative_path_gives_no_old_bytes(lab: Lab) -> None:
     read_through_an_overlay(lab, os.path.relpath(lab.path(0), lab.scratch), "sendfile")
+
+
+@known_issue("mapping-through-an-overlay-stays-stale")
+def test_a_job_that_is_chrooted_below_its_overlay_is_paused(lab: Lab) -> None:
+    def prepare() -> Callable[[], bytes]:
+        checked(libc.unshare(CLONE_NEWNS))
+        checked(libc.mount(b"none", b"/", None, MS_REC | MS_PRIVATE, None))
+        checked(libc.mount(b"none", b"merged", b"overlay", 0, f"lowerdir=top:{lab.path(0)}".encode()))
+        mapping = Mapping(os.open("merged/array", os.O_RDONLY), LAST + PAGE, writable=False)
+        os.chroot("merged/root")
+        return lambda: mapping.load(LAST // 2 + 8, len(NEW))
+
+    lab.up()
+    os.chdir(lab.scratch)
+    for name in "merged", "top/root":
+        os.makedirs(name)
+    write_file(lab.path(1, "array"), OLD, LAST)
+    reader, _storer = Worker(prepare), behind_modified_pages(lab)
+    assert reader.ask() == bytes(len(NEW))
+    overwrite_behind_a_frozen_mount(lab)
+    expect(is_paused(reader.pid), "the process is not paused, and can load old bytes")
 
 
 def test_sendfile_gives_no_old_bytes_to_a_process_that_has_no_mapping(lab: Lab) -> None:
