@@ -11,6 +11,7 @@ And when `shutil.move` did get that `EIO`, it copied.
 
 **Fix.** A thread whose call has waited through a restore is *outdated* for as long as it lives (`client/src/names/outdated.rs`). It cannot remove, rename, link or shorten anything from before the restore, and after a refused rename it creates nothing.
 Inode numbers show their era, so this needs no record. The thread can still read, append, and publish new files, even over old ones. Failing every waiting call would have ended every job that only reads.
+An outside test found three faults in our first version. A truncation that did the waiting itself went through. So did `rmtree`, if it waited in the kernel to list a directory in which another program was creating a file. And a refused `unlink` counted as a refused rename, so its thread could save nothing.
 
 **Cost.** Such a job gets `EIO` when it next rotates its checkpoints or saves over one in place, even if the restore lost nothing of its own. It works again once it is restarted. Each request of a mount reads the clock twice more.
 
@@ -18,4 +19,4 @@ Inode numbers show their era, so this needs no record. The thread can still read
 For the first two, no fix tells the job from the operator: its `rm` is the same new call as the one with which the guide has damaged files deleted. Refusing all removals until `restore finish` would stop every job that saves, and only put the loss off.
 Until `restore finish` the removed file's chunks stay, so the restore can be repeated.
 
-**Test.** `test_a_thread_whose_stat_waited_through_a_restore_destroys_nothing_older` in `testing/regressions/test_outdated_programs.py`. For what remains, `test_a_job_that_made_no_call_during_a_restore_keeps_its_last_checkpoint` is expected to fail.
+**Test.** `test_a_thread_whose_stat_waited_through_a_restore_destroys_nothing_older` and `test_the_call_that_waits_through_a_restore_destroys_nothing_and_bars_no_new_save` in `testing/regressions/test_outdated_programs.py`. For what remains, `test_a_job_that_made_no_call_during_a_restore_keeps_its_last_checkpoint` is expected to fail.

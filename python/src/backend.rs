@@ -65,9 +65,6 @@ impl Backend {
             None => call(),
         };
         if let Some(thread) = self.client().ok().and_then(|client| client.outdated_by_call(began)) {
-            if outcome.as_ref().is_err_and(|error| error.errno() == libc::EIO) {
-                thread.record_refused_rename();
-            }
             _ = OUTDATED.try_with(|it| it.replace(Some(thread)));
         }
         outcome

@@ -3,6 +3,7 @@
 import os
 import shutil
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from threading import Event
 from typing import Any
@@ -71,6 +72,51 @@ def test_a_thread_whose_stat_waited_through_a_restore_destroys_nothing_older(
         expect(found == {"checkpoint": b"whole", "draft": b"half"}, f"{name} leaves {found}")
         steps[name](system, root / name)
     assert read_file(lab.path(1, "save/checkpoint")) == b"late"
+
+
+def test_the_call_that_waits_through_a_restore_destroys_nothing_and_bars_no_new_save(lab: Lab) -> None:
+    def remove_and_save(run: Path) -> None:
+        with suppress(OSError):
+            os.unlink(run / "checkpoint")
+        write_file(run / "new", b"new")
+
+    def remove_behind_a_create(run: Path) -> None:
+        assert is_creating.wait(60)
+        shutil.rmtree(run)
+
+    def create(run: Path) -> None:
+        write_file(run.parent / "rmtree/log", b"")
+
+    steps: dict[str, Callable[[Path], object]] = {
+        "truncate": lambda run: os.truncate(run / "checkpoint", 1),
+        "replace": lambda run: write(os, run / "checkpoint", "wb"),
+        "rmtree": remove_behind_a_create,
+        "save": remove_and_save,
+        "create": create,
+    }
+    lab.up()
+    for name in steps:
+        lab.path(1, name).mkdir()
+        write_file(lab.path(1, f"{name}/checkpoint"), b"whole")
+    back_up(lab)
+    is_creating, store = Event(), lab.flag("meta-0", "--store")
+
+    def look() -> None:
+        """The walks are cached, except for the removal's."""
+        for name in ("truncate/checkpoint", "replace/checkpoint", "rmtree", "save"):
+            lab.path(0, name).stat()
+
+    calls = {name: (look, lambda name=name: steps[name](lab.path(0, name))) for name in steps}
+    late = start_together(calls, lambda: lab.kill("meta-0"))
+    late["create"].settle(0.1)
+    is_creating.set()
+    late["rmtree"].settle()
+    lab.admin("restore volume", "--from", lab.scratch / "backup", "--store", store, "--replace")
+    lab.do("start", "meta-0")
+    outcomes = {name: call.outcome(60) for name, call in late.items()}
+    found = {name: attempt(read_file, lab.path(1, f"{name}/checkpoint")) for name in steps}
+    expect(found == dict.fromkeys(steps, b"whole"), f"the checkpoints are {found}, after {outcomes}")
+    expect(outcomes["save"] is None, f"a new save gives {outcomes['save']}")
 
 
 @known_issue("tools-outlast-a-restore")

@@ -17,6 +17,7 @@ use catena_types::lease_times::LEASE_EXPIRES_AFTER;
 use catena_types::{Era, InodeId, Moment};
 use catena_wire::meta::{Operation, VolumeId};
 
+use super::walks;
 use crate::client::Core;
 use crate::inode::Inode;
 use crate::session::Session;
@@ -46,7 +47,7 @@ impl OutdatedThread {
         outcome
     }
 
-    /// Call if it has been given `EIO` for what may have been a rename.
+    /// Call if what may have been a rename has been refused.
     pub fn record_refused_rename(&self) {
         self.may_be_copying.store(true, Ordering::Relaxed);
     }
@@ -70,7 +71,13 @@ pub(crate) fn check_operation(session: &Session, operation: &Operation) -> Resul
         Operation::DeleteSnapshot { .. } => true,
         _ => false,
     });
-    if is_refused { Err(refusal()) } else { Ok(()) }
+    if is_refused || is_truncate_that_waited(session, operation) { Err(refusal()) } else { Ok(()) }
+}
+
+/// Its thread becomes outdated only when the call ends. Renames and removals are refused after any wait for a restore.
+fn is_truncate_that_waited(session: &Session, operation: &Operation) -> bool {
+    matches!(operation, Operation::SetAttributes { changes, .. } if changes.size.is_some() && !changes.only_grow)
+        && walks::began().is_some_and(|began| session.was_restored_since(began + MIN_RESTORE_TIME))
 }
 
 fn predates_restore(session: &Session, inode: InodeId) -> bool {

@@ -9,6 +9,7 @@ use rustix::io::{Errno, Result};
 
 use super::{Adapter, ToErrno};
 use crate::fuse::abi::{InHeader, MknodIn, SetattrIn, opcode::*, set};
+use crate::fuse::caller::SystemCall;
 use crate::fuse::{Request, caller};
 
 /// A call that has waited through an outage for a directory's lock, with no request, makes its next one within this time.
@@ -54,6 +55,10 @@ impl Adapter {
     /// Call when a request arrives. No call closes or lists a file between its walk and its change, so the links that the thread has
     /// followed until then are on no later path.
     pub(super) fn end_trail_after_walk(&self, header: InHeader) {
+        if header.opcode == READDIR {
+            // Since it opened the directory, the thread may have waited in the kernel behind another's change.
+            self.note_if_outdated(header, self.trails.call_began_by(header.pid), false);
+        }
         if matches!(header.opcode, FLUSH | READDIR) {
             self.trails.record_change(header.pid, false);
         }
@@ -74,7 +79,10 @@ impl Adapter {
     pub(super) fn check_walk_against_restore(&self, header: InHeader, began: Moment) -> Result<()> {
         let is_refused = self.client.was_restored_since(InodeId(header.node), began)
             && self.inspections.run(header, move || caller::may_change_names(header.pid)) != Some(false);
-        self.note_if_outdated(header, began, is_refused.then_some(Errno::IO));
+        let is_other_call =
+            move || Some(!matches!(caller::system_call(header.pid)?, SystemCall::Rename { .. }));
+        let may_be_rename = is_refused && self.inspections.run(header, is_other_call) != Some(true);
+        self.note_if_outdated(header, began, may_be_rename);
         if is_refused {
             tracing::warn!("a call fails with EIO: the volume was restored from a backup while it waited");
             return Err(Errno::IO);

@@ -254,7 +254,7 @@ impl Adapter {
         self.admit(node, &request)?;
         let (header, began) = (request.header, Moment::now());
         let reply_early = &|reply: &[u8]| {
-            self.note_if_outdated(header, began, None);
+            self.note_if_outdated(header, began, false);
             reply_early(reply)
         };
         let outcome = if admission::may_lead_to_change(&request)? {
@@ -266,7 +266,8 @@ impl Adapter {
             self.answer_admitted(node, request, zero_copy, call, memory, reply_early)
         };
         if !matches!(outcome, Ok(None)) {
-            self.note_if_outdated(header, began, outcome.as_ref().err().copied());
+            let is_rename = matches!(header.opcode, opcode::RENAME | opcode::RENAME2);
+            self.note_if_outdated(header, began, is_rename && matches!(outcome, Err(Errno::IO)));
         }
         outcome
     }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use catena_client::OutdatedThread;
 use catena_types::Moment;
 use parking_lot::RwLock;
-use rustix::io::{Errno, Result};
+use rustix::io::Result;
 
 use super::Adapter;
 use crate::fuse::abi::{InHeader, opcode::*};
@@ -17,15 +17,19 @@ pub struct OutdatedThreads(RwLock<HashMap<u32, (OutdatedThread, Moment)>>);
 
 impl Adapter {
     /// Call before the request is answered. Its call had begun by `began`.
-    pub(super) fn note_if_outdated(&self, header: InHeader, began: Moment, error: Option<Errno>) {
+    pub(super) fn note_if_outdated(&self, header: InHeader, began: Moment, is_refused_rename: bool) {
         let Some(thread) = self.client.outdated_by_call(began) else { return };
         if matches!(header.opcode, RELEASE | RELEASEDIR | FORGET | BATCH_FORGET) {
             // No thread waits for these.
             return;
-        } else if error == Some(Errno::IO) && matches!(header.opcode, RENAME | RENAME2 | LOOKUP | GETATTR) {
+        }
+        let mut threads = self.outdated_threads.0.write();
+        let of_this_call = threads.remove(&header.pid).filter(|&(_, alive_at)| alive_at >= began);
+        let thread = of_this_call.map_or(thread, |(known, _)| known);
+        if is_refused_rename {
             thread.record_refused_rename();
         }
-        self.outdated_threads.0.write().insert(header.pid, (thread, Moment::now()));
+        threads.insert(header.pid, (thread, Moment::now()));
     }
 
     /// Runs `serve` for a request that may lead to a change.
