@@ -10,7 +10,7 @@ A restore loses what came after the backup, but nothing tells this file from a f
 **Cause.** By reading: `record_unsynced_as_dropped` (`meta/src/restore/mod.rs`) marks only the files whose writer had unsynced writes at the backup.
 
 **Fix.** The restore's survey sees every chunk and its length. A file that was open for writing at the backup, and has bytes on the drives that the backup does not name, is listed. From level 8 it also has dropped writes, so its sync or rename fails (`shows_unfinished` in `meta/src/restore/damage.rs`).
-We first went by owners alone, which missed a file that several hosts were writing, and one whose lease a reader had just recalled. Shared leases outlast a `close`, so counting those gave errors for finished files. Now [the leader logs the open files](restored-half-file-passes-for-a-log.md) when a backup begins.
+We first went by owners alone, which missed a file that several hosts were writing, and one whose lease a reader had just recalled. Shared leases outlast a `close`, so counting those gave errors for finished files. Now [the leader logs the open files](restored-half-file-passes-for-a-log.md) for each backup.
 
 **Cost.** A log that one host was writing is reported too, until `sync FILE`. The rename of a directory above a log fails only once.
 

@@ -2,8 +2,12 @@
 
 import os
 import shutil
+import signal
+from contextlib import suppress
 
 from harness import CHUNK, MIB, Lab, attempt, expect, known_issue, read_file, write_file
+from harness.commands import Command
+from harness.lab import freeze
 from harness.older_copies import is_io_error
 from test_lasting_losses import restore, sync
 from test_restores import back_up, back_up_the_store
@@ -99,6 +103,42 @@ def test_a_half_written_file_is_not_published_with_its_directory(lab: Lab) -> No
     assert attempt(os.listdir, lab.path(1, "draft"), seconds=60) == ["shard"]
     moved = attempt(shutil.move, lab.path(1, "draft"), lab.path(1, "final"), seconds=60)
     expect(isinstance(moved, OSError), "the short shard is published")
+
+
+def test_a_backup_knows_the_files_that_are_opened_while_it_reads(lab: Lab) -> None:
+    lab.up()
+    # These make the log three pages long.
+    for number in range(400):
+        write_file(lab.path(0, f"filler-{number}"), b"")
+        os.setxattr(lab.path(0, f"filler-{number}"), "user.filler", os.urandom(60_000))
+    (backups := lab.scratch / "backups").mkdir()
+
+    def stop_a_backup_after_its_first_page() -> Command | None:
+        backup = lab.spawn(lab.binary, "backup", lab.directory, "--to", backups / "backup")
+        written = 0
+        while not written and not backup.has_ended(0.001):
+            with suppress(FileNotFoundError):
+                written = sum(it.stat().st_size for it in backups.iterdir() if it.name != "backup") // MIB
+        if written:
+            with suppress(ProcessLookupError):
+                freeze(backup.pid)
+                if any(it.stat().st_size < 10 * MIB for it in backups.iterdir() if it.name != "backup"):
+                    return backup
+                os.kill(backup.pid, signal.SIGCONT)
+        assert backup.has_ended(60)
+        return None
+
+    backup = next(filter(None, (stop_a_backup_after_its_first_page() for _ in range(100))))
+    here, there = lab.paths("checkpoint")
+    os.write(file := os.open(here, os.O_WRONLY | os.O_CREAT), b"half")
+    assert read_file(there) == b"half"
+    os.kill(backup.pid, signal.SIGCONT)
+    assert backup.has_ended(60)
+    (backups / "backup").rename(lab.scratch / "backup")
+    os.write(file, b"more")
+    os.close(file)
+    restore(lab)
+    expect(is_io_error(outcome := attempt(sync, there, seconds=60)), f"a sync gives {outcome!r}")
 
 
 @known_issue("restore-vouches-for-a-half-written-file")

@@ -80,7 +80,7 @@ fn copy_cluster(cluster: &Cluster, step: &Step, mut add: impl FnMut(Part) -> Res
     for &volume in &volumes {
         step.report(format!("volume {volume}"));
         keep_chunks(cluster, volume, false)
-            .and_then(|()| read_log(cluster, volume, |page| add(Part::Volume(volume, page))))
+            .and_then(|()| read_pages(cluster, volume, true, |page| add(Part::Volume(volume, page))))
             .and_then(|()| keep_chunks(cluster, volume, false))
             .with_context(|| format!("cannot copy volume {volume}"))?;
     }
@@ -89,8 +89,8 @@ fn copy_cluster(cluster: &Cluster, step: &Step, mut add: impl FnMut(Part) -> Res
 
 /// Asks the volume to keep the chunks that the backup names, when writes replace them.
 fn keep_chunks(cluster: &Cluster, volume: u32, is_complete: bool) -> Result<()> {
-    let (leader, request) =
-        (cluster.meta(&cluster.status()?, volume)?, Request::KeepForBackup { is_complete });
+    let leader = cluster.meta(&cluster.status()?, volume)?;
+    let request = Request::KeepForBackup { is_complete, is_for_last_page: false };
     leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??;
     Ok(())
 }
@@ -126,9 +126,15 @@ pub fn read_table(cluster: &Cluster) -> Result<(Part, Vec<u32>)> {
 
 /// Reads to the end of the volume's log, so the pages together give the volume as it was when the last was
 /// read.
-pub fn read_log(
+pub fn read_log(cluster: &Cluster, volume: u32, take: impl FnMut(BackupPage) -> Result<()>) -> Result<()> {
+    read_pages(cluster, volume, false, take)
+}
+
+/// With `wants_open_files`, the leader logs which files are being written, and the last page is then read again.
+fn read_pages(
     cluster: &Cluster,
     volume: u32,
+    mut wants_open_files: bool,
     mut take: impl FnMut(BackupPage) -> Result<()>,
 ) -> Result<()> {
     let (leader, mut next) = (cluster.meta(&cluster.status()?, volume)?, Some(0));
@@ -136,6 +142,11 @@ pub fn read_log(
         let reply =
             leader.call_blocking(&Request::Backup { from }, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??;
         let Reply::Backup(page) = reply else { bail!("the meta server answered {reply:?}") };
+        if page.next.is_none() && std::mem::take(&mut wants_open_files) {
+            let request = Request::KeepForBackup { is_complete: false, is_for_last_page: true };
+            leader.call_blocking(&request, ATTEMPT_TIMEOUT, Instant::now() + TIMEOUT)??;
+            continue;
+        }
         next = page.next;
         take(page)?;
     }

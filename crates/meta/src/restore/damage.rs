@@ -48,7 +48,7 @@ impl BackupTime {
     pub fn of(tree: &Tree, latest: Epoch) -> Self {
         let open = tree.write_epochs.iter().map(|(&inode, it)| (inode, it.epoch)).collect();
         // A copy of a store, or an earlier format level, does not tell logs from saves, and a log must stay readable.
-        let has_purposes = tree.format_level.allows(Feature::WritersAtBackup) && tree.backups.raises[0] > 0;
+        let has_purposes = !tree.open_at_backup.is_empty();
         let purpose_of = |inode| match tree.open_at_backup.get(&inode) {
             Some(&purpose) => purpose,
             None if has_purposes => Purpose::Save,

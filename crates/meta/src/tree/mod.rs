@@ -104,7 +104,7 @@ pub struct Tree {
     pub snapshots: Snapshots,
     pub frozen: FrozenChunks,
     pub backups: Backups,
-    /// The files that were open for writing when the latest backup began. Empty once that is complete.
+    /// The files that were open for writing when the latest backup reached the log's end, and the root. Empty once that is complete.
     pub open_at_backup: BTreeMap<InodeId, Purpose>,
     /// By their first chunk. No two rows overlap.
     pub replaced: BTreeMap<ChunkId, Replaced>,

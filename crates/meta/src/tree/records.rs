@@ -436,7 +436,7 @@ pub enum Change {
     Mapper { inode: InodeId, client: ClientId, mapper: Option<Mapper> },
     /// All of one client's advisory locks on an inode. Needs `Feature::LocksOfOneClient`.
     LocksOfClient { inode: InodeId, client: ClientId, locks: Vec<Lock> },
-    /// How a file was being written when a backup began. Needs `Feature::WritersAtBackup`.
+    /// How a file was being written when a backup reached the log's end. Needs `Feature::WritersAtBackup`.
     OpenAtBackup { inode: InodeId, purpose: Option<Purpose> },
     /// Needs `Feature::DatedLosses`.
     LatestLoss(LatestLoss),

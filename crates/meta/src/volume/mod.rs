@@ -391,9 +391,13 @@ impl Volume {
                 self.change(Change::SparedBelow(0));
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
-            Request::KeepForBackup { is_complete } => {
-                self.keep_for_backup(is_complete);
-                self.record_open_files(is_complete);
+            Request::KeepForBackup { is_complete, is_for_last_page } => {
+                if !is_for_last_page {
+                    self.keep_for_backup(is_complete);
+                }
+                if is_for_last_page || is_complete {
+                    self.record_open_files(is_complete);
+                }
                 self.reply_when_durable(ticket, Ok(Reply::Done));
             }
             Request::Judge(query) => self.reply_when_durable(ticket, self.judge(query).map(Reply::Verdict)),

@@ -193,6 +193,10 @@ pub enum Request {
     KeepForBackup {
         /// The backup has been saved, so the chunks of an older one may go.
         is_complete: bool,
+        /// The backup is about to read the log's last page, and only wants that to say which files are open. Since protocol
+        /// version 12.
+        #[serde(default)]
+        is_for_last_page: bool,
     },
     /// Asks whether a chunk is in doubt. Answered with [`Reply::Verdict`], or with [`Error::Busy`] until the volume has
     /// learnt of the chain's rollbacks. Needs no session.

@@ -125,10 +125,10 @@ fn a_backup_counts_once_however_often_its_completion_is_sent() {
     frozen_file(&mut rig);
     for backup in 1..=2 {
         for is_complete in [false, false, true, true] {
-            rig.ask(Request::KeepForBackup { is_complete }).unwrap();
+            rig.ask(Request::KeepForBackup { is_complete, is_for_last_page: false }).unwrap();
         }
         rig.fail_over();
-        rig.ask(Request::KeepForBackup { is_complete: true }).unwrap();
+        rig.ask(Request::KeepForBackup { is_complete: true, is_for_last_page: false }).unwrap();
         assert_eq!(rig.volume.tree.backups.completed, backup);
     }
 }
@@ -140,7 +140,7 @@ fn a_replaced_chunk_is_kept_for_the_last_two_backups_and_only_while_the_file_has
         let (inode, _, frozen) = frozen_file(&mut rig);
         let back_up = |rig: &mut Rig| {
             for is_complete in [false, true] {
-                rig.ask(Request::KeepForBackup { is_complete }).unwrap();
+                rig.ask(Request::KeepForBackup { is_complete, is_for_last_page: false }).unwrap();
             }
         };
         back_up(&mut rig);
@@ -174,7 +174,7 @@ fn a_fragmented_file_that_a_backup_names_is_replaced_in_linear_time() {
     let bound = (1..RUNS).map(|number| catena_types::Run::single(2 * number, place)).collect();
     rig.volume.change(Change::Layout { inode, unbound: 0..0, bound });
     for is_complete in [false, true] {
-        rig.ask(Request::KeepForBackup { is_complete }).unwrap();
+        rig.ask(Request::KeepForBackup { is_complete, is_for_last_page: false }).unwrap();
     }
     rig.make_written("draft", 10);
     rig.call(A, rename((ROOT, "draft"), (ROOT, "file"))).unwrap();
@@ -198,7 +198,7 @@ fn a_file_that_a_rename_replaced_is_kept_for_the_last_two_backups_and_only_while
         rig.volume.raise_format_level(FormatLevel::NEWEST);
         let back_up = |rig: &mut Rig| {
             for is_complete in [false, true] {
-                rig.ask(Request::KeepForBackup { is_complete }).unwrap();
+                rig.ask(Request::KeepForBackup { is_complete, is_for_last_page: false }).unwrap();
             }
         };
         let save = |rig: &mut Rig| {
@@ -234,7 +234,7 @@ fn a_chunk_that_a_write_replaced_stays_kept_when_a_rename_replaces_its_file() {
     rig.volume.raise_format_level(FormatLevel::NEWEST);
     let inode = rig.make_written("file", 10);
     let chunk = rig.volume.tree.inodes[&inode].layout.place(0).unwrap().chunk(inode, 0);
-    rig.ask(Request::KeepForBackup { is_complete: false }).unwrap();
+    rig.ask(Request::KeepForBackup { is_complete: false, is_for_last_page: false }).unwrap();
     let owned = rig.info(A, acquire(inode, Want::Own));
     rig.call(A, commit(&owned, 20, AfterCommit::Release)).unwrap();
     rig.make_written("draft", 10);
@@ -265,7 +265,7 @@ fn backups_that_keep_failing_do_not_take_a_volume_beyond_its_limit_on_chunks() {
     rig.ask(Request::SetQuota(vec![QuotaLimit::Bytes(Some(SIZE))])).unwrap();
     let mut back_up_and_replace = |is_saved: bool| {
         for is_complete in [false, false].into_iter().chain(is_saved.then_some(true)) {
-            rig.ask(Request::KeepForBackup { is_complete }).unwrap();
+            rig.ask(Request::KeepForBackup { is_complete, is_for_last_page: false }).unwrap();
         }
         let owned = rig.info(A, acquire(inode, Want::Own));
         rig.call(A, commit(&owned, SIZE, AfterCommit::Release)).unwrap();
