@@ -115,6 +115,31 @@ def test_a_paused_writer_does_not_go_on_in_the_file_that_another_has_rewritten(l
         expect(is_stopped, f"case {number} gives {outcome!r}, leaving {found!r}")
 
 
+@known_issue("resumed-job-damaged-its-successors-file")
+def test_a_paused_writer_does_not_go_on_in_a_file_that_was_renamed_and_then_read(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("draft")
+    os.write(file := os.open(here, os.O_WRONLY | os.O_CREAT), b"old")
+    os.fsync(file)
+    pause_during(lab, lambda: read_file(there.rename(lab.path(1, "final"))))
+    attempt(os.write, file, b"late")
+    expect((found := read_file(lab.path(1, "final"))) == b"old", f"the published file has {found!r}")
+
+
+# The line is lost only if the host dies before it has saved it by itself.
+@known_issue("requeued-job-gets-its-predecessors-loss", sometimes=True)
+def test_a_log_that_has_been_cut_back_to_its_synced_length_can_be_synced(lab: Lab) -> None:
+    lab.up()
+    here, there = lab.paths("log")
+    os.write(log := os.open(here, APPENDING), b"first\n")
+    os.fsync(log)
+    os.write(log, b"lost\n")
+    lab.kill("mount-0")
+    os.ftruncate(requeued := os.open(there, APPENDING), 6)
+    os.write(requeued, b"next\n")
+    expect((outcome := attempt(os.fsync, requeued)) is None, f"the sync gives {outcome!r}")
+
+
 def test_a_suspended_job_does_not_append_to_the_file_that_another_has_rewritten(lab: Lab) -> None:
     program = """if True:
         import catena, contextlib, signal
