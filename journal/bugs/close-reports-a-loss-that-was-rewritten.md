@@ -23,8 +23,9 @@ Meta keeps a small record for each file that has had a loss, until the file is d
   After 20 bytes have been written in place, the first file is whole and the second is short, and a `close` must give the same answer for both.
 - The job rewrites only a part, such as the bytes that were really lost, or one of its ranks closes before the others have written theirs. An owner would have to announce each region that it enters.
 - It rewrites the file through a mapping, [whose stores cannot be counted](mended-save-still-counts-as-short.md).
+- The dead host had a mapping, and had written no store back. [Its writers are not told](directory-rename-ignores-losses.md), so their syncs succeed and their writes are not counted, and the rename fails.
 - A new meta leader has recorded the loss, and so does not know that the owner only overwrote.
 
 We rejected reporting only the losses that came after the `open`: a rank that starts after another has died would close a checkpoint without that rank's slice.
 
-**Test.** `testing/regressions/test_rewritten_losses.py`. `test_a_close_succeeds_once_a_lost_write_has_been_made_again` in `testing/regressions/test_short_saves.py` shows the first open case, and is expected to fail.
+**Test.** `testing/regressions/test_rewritten_losses.py`. `test_a_close_succeeds_once_a_lost_write_has_been_made_again` in `testing/regressions/test_short_saves.py` shows the first open case, and `test_a_file_that_lost_its_first_stores_is_published_once_it_has_been_rewritten` in `testing/regressions/test_unsaved_stores.py` that of a mapping. Both are expected to fail.

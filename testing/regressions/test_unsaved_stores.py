@@ -139,6 +139,16 @@ def test_a_writer_hears_nothing_of_a_dead_host_that_has_only_loaded_zeros(lab: L
     expect((outcome := attempt(write_file, there, b"commit", 0, seconds=60)) is None, f"it gives {outcome!r}")
 
 
+@known_issue("close-reports-a-loss-that-was-rewritten")
+def test_a_file_that_lost_its_first_stores_is_published_once_it_has_been_rewritten(lab: Lab) -> None:
+    lab.up()
+    mapped_shard(lab, "draft")
+    lab.kill("mount-0")
+    write_file(lab.path(1, "draft/shard"), b"n" * PAGE, 0)
+    outcome = attempt(os.rename, lab.path(1, "draft"), lab.path(1, "final"))
+    expect(outcome is None, f"the rename gives {outcome}")
+
+
 @known_issue("directory-rename-ignores-losses")
 def test_a_writers_sync_reports_a_dead_hosts_first_stores(lab: Lab) -> None:
     lab.up()
