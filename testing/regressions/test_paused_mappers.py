@@ -102,8 +102,11 @@ def test_a_pause_is_logged_and_counted_and_spares_other_processes(lab: Lab) -> N
     expect(eventually(lambda: pauses(lab) > 0), "the pause is not counted")
 
 
-def read_through_an_overlay(lab: Lab, layer: str, way: str) -> None:
-    """The path of the overlay's layer is `layer`, in the lab's scratch directory."""
+def read_through_an_overlay(lab: Lab, layer: str, way: str, earlier_files: int) -> None:
+    """The path of the overlay's layer is `layer`, in the lab's scratch directory.
+
+    A pause in any lab stops the users of an overlay's file with its inode number, so each test takes its own.
+    """
 
     def prepare() -> Callable[[], bytes]:
         (reading, writing), file = os.pipe(), os.open("merged/array", os.O_RDONLY)
@@ -123,6 +126,8 @@ def read_through_an_overlay(lab: Lab, layer: str, way: str) -> None:
         os.mkdir(name)
     write_file(Path("top/local"), bytes(PAGE))
     checked(libc.mount(b"none", b"merged", b"overlay", 0, f"lowerdir=top:{layer}".encode()))
+    for number in range(earlier_files):
+        os.mknod(lab.path(1, f"earlier-{number}"))
     write_file(lab.path(1, "array"), OLD, LAST)
     reader, bystander, _storer = Worker(prepare), Worker(prepare_bystander), behind_modified_pages(lab)
     assert reader.ask() == bytes(len(NEW))
@@ -136,16 +141,16 @@ def read_through_an_overlay(lab: Lab, layer: str, way: str) -> None:
 
 
 def test_a_mapping_through_an_overlay_gives_no_old_bytes(lab: Lab) -> None:
-    read_through_an_overlay(lab, str(lab.path(0)), "a load")
+    read_through_an_overlay(lab, str(lab.path(0)), "a load", earlier_files=150)
 
 
 def test_a_mapping_through_an_overlay_on_a_symbolic_link_gives_no_old_bytes(lab: Lab) -> None:
     (link := lab.scratch / "link").symlink_to(lab.path(0))
-    read_through_an_overlay(lab, str(link), "a load")
+    read_through_an_overlay(lab, str(link), "a load", earlier_files=175)
 
 
 def test_sendfile_through_an_overlay_on_a_relative_path_gives_no_old_bytes(lab: Lab) -> None:
-    read_through_an_overlay(lab, os.path.relpath(lab.path(0), lab.scratch), "sendfile")
+    read_through_an_overlay(lab, os.path.relpath(lab.path(0), lab.scratch), "sendfile", earlier_files=200)
 
 
 @known_issue("mapping-through-an-overlay-stays-stale")
