@@ -195,3 +195,18 @@ A failure's first lines now give the test's line, and the kernel's function in w
 Each job also has a mount namespace of its own, since [one lab's pause stopped other labs' servers](bugs/tracer-outlived-its-pause.md).
 
 Not traced: `test_an_overwrite_that_outlasts_its_lease_changes_the_files_times` gave `EIO` in both of two runs on a disk whose writes took seconds. It passed on a quiet disk, and in memory.
+
+## What repeating the regression tests showed
+
+We ran about 3,200 of them on a shared, overloaded machine. Nearly all failures fell in a few stalls of the whole machine, from its disk or from labs with thousands of threads. We matched those to the stalls by their times, and did not trace each. One was a fault of a test: its set-up needed a chunk on a given server, which a host may be avoiding.
+Repeating one suspect test beside busy loops found more than that sweep did. [A test that had failed once in CI](bugs/meta-ignored-a-mapper-while-finalising.md) failed 39 of 60 runs.
+
+A full run needs about 45 GB of free disk. Five chaos labs of 4 to 6 GB each run at once, and a failed one is kept, so a run that began with 29 GB failed from then on.
+
+These have not been traced:
+
+- A new drive took 47 s to open, on tmpfs, while its server's other threads ran. Another lab's pause may have held that thread.
+- `slices_stop_at_the_quota_and_none_that_was_accepted_is_lost` accepted 41 chunks under a quota of 40, in a run that was starved for 52 s. It passed the next 20.
+- `test_an_overwrite_that_outlasts_its_lease_changes_the_files_times` gave `EIO` twice on a stalled disk.
+- `test_a_process_whose_mappings_cannot_be_read_is_paused_too` failed three times beside other tests, and passed alone.
+- Chaos with seed 884213 reported 77 violations in a lab whose drives had probably filled. Its history was not kept.

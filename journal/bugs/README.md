@@ -39,6 +39,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A file that was only open at the backup is in doubt after a restore](open-file-is-needlessly-in-doubt-after-a-restore.md) | broken promise |
 | [While a volume is down, its root's owner can get `EPERM` through an `O_PATH` descriptor](provisional-owner-refuses-a-path-descriptor.md) | broken promise |
 | [A punch takes room, even another file's preallocated room](punch-takes-preallocated-room.md) | broken promise |
+| [A dead reader of a file with long runs of zeros counts as having stored to it](reader-of-zeros-counts-as-storing.md) | needless error |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A remount is refused while thousands of files are being written](remount-is-refused-with-many-written-files.md) | needless error |
 | [A requeued job's first sync reports lines that it has cut off](requeued-job-gets-its-predecessors-loss.md) | broken promise |

@@ -16,7 +16,8 @@ An outside test found three faults in our first version. A truncation that did t
 **Cost.** Such a job gets `EIO` when it next rotates its checkpoints or saves over one in place, even if the restore lost nothing of its own. It works again once it is restarted. Each request of a mount reads the clock twice more.
 
 **Left.** A job that makes no call during the restore, or whose removal comes from another thread or process than the one that waited, still removes its old checkpoint. So does a thread whose mount has been upgraded or has crashed since, and in the Python package one that waited only in a read or a write.
-For the first two, no fix tells the job from the operator: its `rm` is the same new call as the one with which the guide has damaged files deleted. Refusing all removals until `restore finish` would stop every job that saves, and only put the loss off.
+A second outside test found that an `open` with `O_CREAT` does not mark its thread if it waits in the kernel, behind another program's create in that directory. With `O_TRUNC` it then empties the restored file. Marking the thread when its lookup or its create arrives has not been tried. By reading, an outdated thread can also still punch holes.
+For the first two cases, no fix tells the job from the operator: its `rm` is the same new call as the one with which the guide has damaged files deleted. Refusing all removals until `restore finish` would stop every job that saves, and only put the loss off.
 Until `restore finish` the removed file's chunks stay, so the restore can be repeated.
 
 **Test.** `test_a_thread_whose_stat_waited_through_a_restore_destroys_nothing_older` and `test_the_call_that_waits_through_a_restore_destroys_nothing_and_bars_no_new_save` in `testing/regressions/test_outdated_programs.py`. For what remains, `test_a_job_that_made_no_call_during_a_restore_keeps_its_last_checkpoint` is expected to fail.

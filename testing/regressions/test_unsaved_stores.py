@@ -255,6 +255,17 @@ def test_a_dead_hosts_loads_fail_one_call_and_its_stores_every_call(lab: Lab) ->
     expect(synced + move(paths["synced"])[:1] == [True, False, False], "not one sync fails")
 
 
+@known_issue("reader-of-zeros-counts-as-storing")
+def test_a_dead_reader_of_a_padded_shard_leaves_snapshots_complete(lab: Lab) -> None:
+    lab.up()
+    (tree := lab.path(1, "tree")).mkdir()
+    write_file(tree / "shard", bytes(PAGE) + b"t" * PAGE)
+    Mapping(opened(lab.path(0, "tree/shard")), 2 * PAGE).load(0, 1)
+    lab.kill("mount-0")
+    taken = lab.catena("snapshot", "create", tree, "taken", check=False)
+    expect(taken.status == 0, f"the command gives {taken}")
+
+
 @known_issue("alternate-rows-passed-for-loads")
 def test_a_move_does_not_publish_a_file_without_a_dead_hosts_first_change_in_place(lab: Lab) -> None:
     lab.up()

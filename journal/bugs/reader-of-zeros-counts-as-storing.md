@@ -1,0 +1,13 @@
+# A dead reader of a file with long runs of zeros counts as having stored to it
+
+**Status:** open. **Kind:** needless error. **Area:** the kernel's cache.
+
+**How it showed.** A host read a new shard, whose rows had 8 KiB of padding, through `numpy.memmap` in its default mode, and died. Every later snapshot listed the shard as incomplete, and `catena snapshot restore` left it out, although `cp` got all of it. SQLite in WAL mode with `pragma mmap_size` gave `SQLITE_IOERR_FSYNC` once after its host's death.
+
+**Found by.** An outside test of the fixes for mappings.
+
+**Cause.** A host that has read blank pages [is taken to be filling them](alternate-rows-passed-for-loads.md). That test was widened for files that have changed within the hour, and [a restore now leaves such files out](snapshot-restore-cleared-dropped-writes.md). The shard's case came with those two fixes, and SQLite's is older.
+
+**Fix.** Narrow padding no longer counts, unless the file has gaps. For the rest we kept the error. A restore could leave out only the files whose dead mapper had written a page back, but it would then put a dead rank's zeros over a good array again.
+
+**Test.** `test_a_dead_reader_of_a_padded_shard_leaves_snapshots_complete` in `testing/regressions/test_unsaved_stores.py`.
