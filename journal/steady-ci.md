@@ -210,3 +210,9 @@ These have not been traced:
 - `test_an_overwrite_that_outlasts_its_lease_changes_the_files_times` gave `EIO` twice on a stalled disk.
 - `test_a_process_whose_mappings_cannot_be_read_is_paused_too` failed three times beside other tests, and passed alone.
 - Chaos with seed 884213 reported 77 violations in a lab whose drives had probably filled. Its history was not kept.
+
+## Chaos called the loss of an unfinished write a stale read
+
+A full run failed with seed 1. A file's only writer began a plain write 93 ms after chaos had begun to kill everything. Another thread of that host read its bytes, and the mount was killed before the write returned. After the restart, the file had the previous write.
+The checker already lets a lost host's unsynced write vanish if no other host has seen it, but only once that write has returned, or if just the serving process crashed. A write that never returns is promised no more than that. We took this one for buffered because its host was the only writer, and both of its chunks went back together.
+Such a write may now vanish too. One with `O_SYNC` or `O_DSYNC` still may not, nor one that another host has seen.

@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 
 use super::{Workload, plain};
 use crate::check::{Violation, each_path, register};
-use crate::history::{Access, Call, History, Mapped, Mode, Reply, Request, SECOND, Stamp, now};
+use crate::history::{Access, Call, Flush, History, Mapped, Mode, Reply, Request, SECOND, Stamp, now};
 use crate::recorder::{Outcome, Recorder, rest};
 use crate::{CHUNK, Random};
 
@@ -114,6 +114,13 @@ fn is_unsynced_store(history: &History, write: &Call) -> bool {
         && history.timeline.losses_during(write.host, history.opened(write), write.end).next().is_some()
 }
 
+/// Whether it is a write that asked for no sync, and whose host was lost before it had returned. It may have been in the buffer already.
+fn is_cut_off_write(history: &History, write: &Call) -> bool {
+    !write.answered()
+        && history.mode(write).is_some_and(|mode| mode.flush == Flush::OnRequest)
+        && history.timeline.losses_during(write.host, write.start, write.end).next().is_some()
+}
+
 fn is_mapped(history: &History, call: &Call) -> bool {
     history.mode(call).is_some_and(|mode| mode.mapped != Mapped::No)
 }
@@ -163,6 +170,7 @@ fn check_cell(
     let may_be_lost = |write: &Call| {
         history.may_be_lost(write)
             || is_unsynced_store(history, write)
+            || is_cut_off_write(history, write)
             || history.call(write.id).is_some_and(|call| was_interrupted(history, call))
     };
     let is_void = |stamp: &Stamp| {
@@ -196,7 +204,6 @@ fn stamp(call: &Call) -> Option<Stamp> {
 mod tests {
     use super::*;
     use crate::check::sketch::{Sketch, runs, write};
-    use crate::history::Flush;
 
     fn seeing(sketch: &Sketch, host: u16, seen: &[(Stamp, u64)]) -> Sketch {
         sketch.and(host, "file", Request::Read { offset: 0, length: 32 }, Reply::Runs(runs(seen)))
@@ -254,6 +261,20 @@ mod tests {
         assert!(verdict(Mapped::Kept, failed(), 1, 0).contains("stale"));
         assert!(verdict(Mapped::Kept, failed(), 0, 2).contains("stale"));
         assert!(verdict(Mapped::No, failed(), 0, 0).contains("stale"));
+    }
+
+    #[test]
+    fn a_write_that_only_its_own_host_saw_is_lost_if_that_host_is_hit_before_it_returns() {
+        let verdict = |duration, witness, victim| {
+            let (mut sketch, file) = written_once();
+            sketch.through(file, write(0, 32, 2), Reply::Failed(libc::ECONNABORTED)).end += duration;
+            let sketch = seeing(&sketch, witness, &[(2, 32)]).then(|it| it.hit(victim));
+            seeing(&sketch, 1, &[(1, 32)]).verdict(check)
+        };
+        assert_eq!(verdict(30, 0, 0), "");
+        assert!(verdict(0, 0, 0).contains("stale"));
+        assert!(verdict(30, 1, 0).contains("stale"));
+        assert!(verdict(30, 0, 2).contains("stale"));
     }
 
     /// Hosts 0 and 1 begin to store 2 and 3 over 1. Each look is a host and the value that it then sees. A look at 0
