@@ -1,6 +1,6 @@
 //! Checks errors. No error may reach an application unless its own host was lost, or the error reports writes
 //! that some host dropped then, or [`Crashes`] excuses it, or the call was in a deleted snapshot, or two stores collided.
-//! A failed write-back must keep being reported.
+//! A snapshot's restore may leave out a lost host's file. A failed write-back must keep being reported.
 
 use std::cell::LazyCell;
 use std::collections::HashMap;
@@ -30,6 +30,7 @@ fn is_excused(history: &History, call: &Call) -> bool {
         || history.timeline.losses_during(call.host, history.opened(call), call.end).next().is_some();
     match call.reply {
         Reply::Failed(errno) if HOST_LOST.contains(&errno) && was_hit() => true,
+        _ if snapshots::is_excused_by_lost_writer(history, call) => true,
         Reply::Failed(errno) => {
             errno == libc::EIO
                 && (reports_dropped_writes(history, call)

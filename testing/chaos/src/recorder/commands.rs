@@ -81,11 +81,12 @@ impl Recorder {
         self.change_snapshot(host, path, "delete", Request::DeleteSnapshot)
     }
 
-    /// Makes the file `to` from the file `path` of a snapshot.
+    /// Makes the file `to` from the file `path` of a snapshot. It fails with `ENODATA` if the command has left that file out.
     pub fn restore(&self, host: u16, path: &str, to: &str) -> Outcome {
         let arguments = ["snapshot", "restore", &self.absolute(host, path), &self.absolute(host, to)];
         let begun = self.begin(host, path, None, Request::Restore { to: to.into() });
-        begun.perform(|| self.shells.run(&arguments).map(drop))
+        let is_restored = |output: String| !output.contains(" was left out, because");
+        begun.perform(|| is_restored(self.shells.run(&arguments)?).then_some(()).ok_or(Errno::NODATA))
     }
 
     /// Runs a command on the whole cluster until its output `is_final`, and logs that as one call under `path`.

@@ -7,13 +7,14 @@
 //! - A file that cannot be found in a snapshot is a fact like any other. The caller may have its name from an earlier snapshot.
 //! - Each fact that a read of the live tree shows was true during that read.
 //! - A restored file has its snapshot's bytes, except where it has been written since.
+//! - A restore leaves a file out only if one of its writers was lost or crashed before the snapshot was taken.
 
 use std::collections::{BTreeMap, HashMap};
 
 use super::facts::{self, Fact, Window, facts, is_change, name_made};
 use super::{GRID, NAMES, RESTORED, SNAPSHOTS, TREE, length_of};
 use crate::check::{Violation, group_by};
-use crate::history::{Call, History, NEVER, Reply, Request, Run, Stamp};
+use crate::history::{Access, Call, History, NEVER, Reply, Request, Run, Stamp};
 
 /// One use of a snapshot's name.
 #[derive(Clone, Copy)]
@@ -83,6 +84,25 @@ pub fn is_excused_by_deletion(history: &History) -> impl Fn(&Call) -> bool {
             && !matches!(call.request, Request::CreateSnapshot | Request::DeleteSnapshot)
             && (name_missed(call).is_some() || !named.any(|it| it.exists_throughout(history, call)))
     }
+}
+
+/// Whether the call is a restore that has left out a file which its snapshot may hold without some host's writes.
+pub fn is_excused_by_lost_writer(history: &History, call: &Call) -> bool {
+    let is_left_out =
+        matches!(call.request, Request::Restore { .. }) && call.reply == Reply::Failed(libc::ENODATA);
+    let Some((root, name)) = split(&call.path).filter(|_| is_left_out) else { return false };
+    let all = snapshots(history.calls.iter());
+    let sources = all.iter().filter(|it| it.create.path == root && it.may_exist_during(call));
+    let Some(taken) = sources.map(|it| it.create.settled().min(call.end)).max() else { return false };
+    let may_write = |it: &&Call| {
+        is_change(it) || matches!(it.request, Request::Open(mode) if mode.access != Access::Read)
+    };
+    history.calls.iter().filter(|it| in_tree(&it.path) == Some(name)).filter(may_write).any(|it| {
+        let mut crashes = history.timeline.crashes_of(it.host);
+        it.start <= taken
+            && (history.timeline.losses_during(it.host, it.start, taken).next().is_some()
+                || crashes.any(|crash| crash.from <= taken && it.start <= crash.until))
+    })
 }
 
 pub fn check(history: &History, calls: &[&Call]) -> Vec<Violation> {
@@ -361,6 +381,25 @@ mod tests {
         assert_eq!(verdict(&either, libc::ENOENT), "");
         assert_eq!(verdict(&either.then(list), libc::ENOENT), "a snapshot changed");
         assert_eq!(verdict(&either.then(|it| it.open(1, &listed)), libc::ENOENT), "a snapshot changed");
+    }
+
+    #[test]
+    fn a_restore_may_leave_out_only_a_file_whose_writer_was_lost_before_the_snapshot() {
+        let is_excused = |sketch: &Sketch, name: &str, errno| {
+            let (path, restore) = (format!("{ROOT}/{name}"), Request::Restore { to: "copy".into() });
+            errors::check(&sketch.and(0, &path, restore, Reply::Failed(errno)).history()).is_empty()
+        };
+        let create = |it: &mut Sketch| _ = it.call(0, ROOT, Request::CreateSnapshot, Reply::Done);
+        let mut sketch = Sketch::default();
+        sketch.open_to_write(1, &format!("{TREE}/written"));
+        sketch.open(1, &format!("{TREE}/read"));
+        for lost in [sketch.then(|it| it.hit(1)), sketch.then(|it| it.crash_process(1))] {
+            assert!(is_excused(&lost.then(create), "written", libc::ENODATA));
+            assert!(!is_excused(&lost.then(create), "written", libc::EIO));
+            assert!(!is_excused(&lost.then(create), "read", libc::ENODATA));
+        }
+        assert!(!is_excused(&sketch.then(|it| it.hit(2)).then(create), "written", libc::ENODATA));
+        assert!(!is_excused(&sketch.then(create).then(|it| it.hit(1)), "written", libc::ENODATA));
     }
 
     #[test]

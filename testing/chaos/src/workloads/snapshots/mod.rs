@@ -15,7 +15,7 @@ use std::sync::Mutex;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-pub use self::check::is_excused_by_deletion;
+pub use self::check::{is_excused_by_deletion, is_excused_by_lost_writer};
 use super::{Workload, either, plain};
 use crate::history::{Access, Call, Kind, Mapped, Mode, Reply, Stamp};
 use crate::recorder::{File, Outcome, Recorder, rest};
