@@ -213,6 +213,6 @@ These have not been traced:
 
 ## Chaos called the loss of an unfinished write a stale read
 
-A full run failed with seed 1. A file's only writer began a plain write 93 ms after chaos had begun to kill everything. Another thread of that host read its bytes, and the mount was killed before the write returned. After the restart, the file had the previous write.
-The checker already lets a lost host's unsynced write vanish if no other host has seen it, but only once that write has returned, or if just the serving process crashed. A write that never returns is promised no more than that. We took this one for buffered because its host was the only writer, and both of its chunks went back together.
+A full run failed with seed 1. A host began a plain write 93 ms after chaos had begun to kill everything. Another thread of that host read its bytes, and the mount was killed before the write returned. After the restart, the file had the previous write.
+The checker already lets a lost host's unsynced write vanish if no other host has seen it, but only once that write has returned, or if just the serving process crashed. A write that never returns is promised no more than that. Other hosts had the file open for writing, so this one would have been durable had it returned. We took it to be still in its host's buffer, because no other host was writing, and both of its chunks went back together.
 Such a write may now vanish too. One with `O_SYNC` or `O_DSYNC` still may not, nor one that another host has seen.

@@ -17,7 +17,7 @@ Two more slips were found by reading it. A container's root counted if its layer
 And one process's list of mounts stood for its whole namespace, although a chrooted one sees only a part.
 
 **Cost.** A pause for any file also stops the processes that use any file of an overlay whose layer's path lies on the mount. It also stops one that uses another overlay's file with the same inode number.
-So two mounts can pause one process, and the second must then use `SIGSTOP`. In one run of ten beside other labs, such a process ran after all, and `sendfile` gave old bytes. Probably a third pause's `SIGCONT` had resumed it, which lasts for up to 50 ms. That has not been traced.
+So two mounts can pause one process, and the second must then use `SIGSTOP`. In one run of ten beside other labs, such a process ran after all, and `sendfile` gave old bytes. Probably a third pause's `SIGCONT` had resumed it, which lasts for up to 50 ms. That has not been traced, and no test shows it: the tests now use different inode numbers, so that their labs do not pause each other's readers.
 
 **Still open** for an overlay that no process's `mountinfo` lists: after `umount --lazy`, or if every process of its namespace is chrooted below its mount point. An outside test of the second fix found the latter.
 So it is for a descriptor before Linux 5.8, whose `statx` names no mount, and if `metacopy` or data layers are combined with a path that does not lie on the mount as text.
