@@ -30,7 +30,7 @@ from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, cast
 
 from ._native import bind_write
 from ._process import PerProcess, native
-from ._wrappers import ACCEPTED, BUFFERS, OFFERED, UNKNOWN, Text, wrappers_of
+from ._wrappers import ACCEPTED, BUFFERS, NO_ROOM, OFFERED, UNKNOWN, Text, wrappers_of
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -62,7 +62,6 @@ MARGIN_BYTES = 4 << 10
 # The processes that have opened a file for writing: this one, or those that it was forked from.
 _writers: set[ModuleType] = set()
 
-_NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 # A file keeps this much refused text. Any more is a gap.
 _MAX_KEPT_BYTES = 16 << 20
 
@@ -376,7 +375,7 @@ class File(io.BufferedIOBase):
         refusal = error.errno if isinstance(error, OSError) and error.filename == self.name else None
         is_harmless = is_misuse(self, error, data)
         if not is_harmless and (wrappers := wrappers_of(self)):
-            if refusal is None or refusal not in _NO_ROOM:
+            if refusal is None or refusal not in NO_ROOM:
                 return
             passes = wrappers[0].passes if type(wrappers[0]) is Text and len(wrappers) == 1 else UNKNOWN
             if passes != OFFERED:
@@ -399,7 +398,7 @@ class File(io.BufferedIOBase):
             else:
                 self._position += self._writer().write(self._position, kept)
         except OSError as error:
-            if error.filename == self.name and error.errno in _NO_ROOM:
+            if error.filename == self.name and error.errno in NO_ROOM:
                 self._kept = kept
                 self._gaps.pop()
             raise

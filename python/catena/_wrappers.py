@@ -2,14 +2,19 @@
 
 from __future__ import annotations
 
+import errno
 import gc
 import io
-from builtins import OSError, len  # noqa: UP029
+from builtins import OSError, isinstance, len, type  # noqa: UP029
+from codecs import IncrementalEncoder
 from contextlib import suppress
+from gc import get_referents
 from io import TextIOWrapper
 from types import MethodType
+from typing import Any
 
 BUFFERS = (io.BufferedWriter, io.BufferedRandom)
+NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 
 #: What a text file is passing on: text whose `write` has returned, that of the running `write`, or either.
 ACCEPTED, OFFERED, UNKNOWN = range(3)
@@ -24,12 +29,21 @@ class Text(TextIOWrapper):
     _passes_next = OFFERED
     _has_accepted = False
 
+    def __init__(self, buffer: Any, **options: Any) -> None:
+        TextIOWrapper.__init__(self, buffer, **options)
+        self._encoder = self._stateful_encoder()
+
     def write(self, text: str) -> int:
+        encoder = self._encoder
+        state = 0 if encoder is None else encoder.getstate()
         self.passes, self._passes_next = self._passes_next, UNKNOWN
         try:
             count = TextIOWrapper.write(self, text)
-        except OSError:
+        except OSError as error:
             self._passes_next = OFFERED
+            # The refused bytes may have had a shift sequence, or a character that the encoder had held back.
+            if encoder is not None and error.errno in NO_ROOM:
+                encoder.setstate(state)
             if not self._has_accepted:
                 self._reset_encoder()
             raise
@@ -51,6 +65,18 @@ class Text(TextIOWrapper):
             self.passes = UNKNOWN
         self._passes_next = OFFERED
 
+    def seek(self, cookie: int, whence: int = io.SEEK_SET) -> int:
+        position = TextIOWrapper.seek(self, cookie, whence)
+        if position == 0:
+            self._has_accepted = False
+        return position
+
+    def reconfigure(self, **options: Any) -> None:
+        try:
+            TextIOWrapper.reconfigure(self, **options)
+        finally:
+            self._encoder = self._stateful_encoder()
+
     def close(self) -> None:
         """The native `close` drops the pending text if a signal handler raises as it enters `flush`.
 
@@ -62,6 +88,13 @@ class Text(TextIOWrapper):
         finally:
             self.passes = UNKNOWN
             self.__dict__.pop("flush", None)
+
+    def _stateful_encoder(self) -> IncrementalEncoder | None:
+        """A text file shows its encoder only to the collector."""
+        for each in get_referents(self):
+            if isinstance(each, IncrementalEncoder):
+                return None if type(each).getstate is IncrementalEncoder.getstate else each
+        return None
 
     def _reset_encoder(self) -> None:
         """A refused first write has taken the byte order mark with it."""

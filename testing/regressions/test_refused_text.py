@@ -153,17 +153,58 @@ def test_a_close_that_is_repeated_after_a_signal_stores_the_text_or_fails(lab: L
     assert moment > 0
 
 
-def test_a_first_write_that_is_repeated_after_a_refusal_has_its_byte_order_mark(lab: Lab) -> None:
-    files, record = up_with_a_quota(lab), "r" * 3 * MIB
-    text = files.open("/rows", "w", encoding="utf-16")
+def write_again_after_a_refusal(files: Any, text: IO[str], record: str) -> None:
+    """The record must take about 6 MiB."""
     files.pipe_file("/old", bytes(12 * MIB))
     with pytest.raises(OSError, match="quota"):
         text.write(record)
     files.rm("/old")
     wait_until(lambda: attempt(text.write, record) == len(record), "there is room")
+
+
+@pytest.mark.parametrize("rewound", [False, True])
+def test_a_first_write_that_is_repeated_after_a_refusal_has_its_byte_order_mark(
+    lab: Lab, rewound: bool
+) -> None:
+    files, record = up_with_a_quota(lab), "r" * 3 * MIB
+    text = files.open("/rows", "w", encoding="utf-16")
+    if rewound:
+        text.write("draft")
+        text.seek(0)
+        text.truncate()
+    write_again_after_a_refusal(files, text, record)
     text.close()
     found = read_file(lab.path(0, "rows"))
     expect(found == record.encode("utf-16"), f"the file begins with {found[:4]!r}")
+
+
+@pytest.mark.parametrize(
+    ("encoding", "reconfigured", "earlier", "letter"),
+    [
+        ("iso2022_jp", False, "ascii", "あ"),
+        ("iso2022_jp", True, "ascii", "あ"),
+        ("iso2022_jp", False, "あ", "aa"),
+        ("hz", False, "ascii", "中"),
+        # The encoder holds this letter back, since an accent may follow.
+        ("big5hkscs", False, "Ê", "中"),
+    ],
+    ids=["shift in", "reconfigured", "shift out", "hz", "held letter"],
+)
+def test_a_refused_write_leaves_a_stateful_encoder_as_it_was(
+    lab: Lab, encoding: str, reconfigured: bool, earlier: str, letter: str
+) -> None:
+    files, record = up_with_a_quota(lab), letter * 3 * MIB
+    text = files.open("/rows", "w", encoding="utf-8" if reconfigured else encoding)
+    if reconfigured:
+        text.reconfigure(encoding=encoding)
+    text.write(earlier)
+    text.flush()
+    write_again_after_a_refusal(files, text, record)
+    text.write("\n")
+    text.close()
+    found = read_file(lab.path(0, "rows"))
+    is_right = found.decode(encoding, "replace") == earlier + record + "\n"
+    expect(is_right, f"the file begins with {found[:16]!r}")
 
 
 @known_issue("flush-succeeded-without-refused-text")
