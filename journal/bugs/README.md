@@ -12,6 +12,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [Drives that return after a volume's restore change its files](merge-after-a-restore-changes-restored-files.md) | wrong answer |
 | [`lseek` can show a size before other hosts have it](seek-shows-a-size-before-other-hosts-have-it.md) | wrong answer |
+| [Some fixes narrowed a promise](some-fixes-narrowed-a-promise.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
 | [A crash with thousands of modified mapped files hangs the mount](crash-with-many-modified-files-hangs-the-mount.md) | hang |
@@ -28,6 +29,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Valid calls fail while the mount can start no thread](calls-fail-while-the-mount-has-no-thread.md) | broken promise |
 | [After a snapshot, meta copies a last chunk without asking for room](copy-of-a-last-chunk-takes-preallocated-room.md) | broken promise |
 | [A creating `open` through an absolute symbolic link can give `ESTALE`](creating-open-through-a-link-gives-estale.md) | broken promise |
+| [A dead host keeps the space of a file that it had closed](dead-host-keeps-a-closed-files-space.md) | broken promise |
 | [A doubt covers bytes that are intact](doubt-covers-intact-bytes.md) | broken promise |
 | [A meta failover takes seconds if a million files are open](failover-is-slow-with-many-open-files.md) | broken promise |
 | [Python: Ctrl-C is lost while a finaliser closes a file](finaliser-swallows-ctrl-c.md) | broken promise |
@@ -86,7 +88,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A `close` reports a dead host's loss although the bytes have been written again](close-reports-a-loss-that-was-rewritten.md) | needless error |
 | [A lost block of a frozen chunk blocks writes to that chunk](corrupt-frozen-chunk-blocks-writes.md) | broken promise |
 | [A mount that keeps crashing while it is cut off piles up threads in its supervisor](crashes-pile-up-the-supervisors-threads.md) | broken promise |
-| [A dead host keeps the space of a file that it had closed](dead-host-keeps-a-closed-files-space.md) | broken promise |
 | [After very many writers of one chunk, a restart of all its servers can give `EIO`](eio-after-256-writers-of-a-chunk.md) | broken promise |
 | [Filling a preallocated file made other writes fail](filling-a-preallocation-refused-other-writes.md) | broken promise |
 | [A drive whose index has no room stops reads of synced data](full-index-stops-reads.md) | broken promise |
