@@ -24,7 +24,7 @@ use crate::terminal::{Output, printable, say, table};
 pub enum Command {
     /// Take a snapshot of a directory's tree. It appears read-only at PATH/.snapshots/NAME on every host
     #[command(
-        after_help = "Exit status: 6 if the snapshot was taken, but some files in it lack writes that a host had dropped."
+        after_help = "Exit status: 6 if the snapshot was taken, but some of its files are left out, incomplete or in doubt."
     )]
     Create(Named),
     /// Delete a snapshot. The space that only it used comes back in the background
@@ -37,7 +37,9 @@ pub enum Command {
         output: Output,
     },
     /// Bring a file or a tree back from a snapshot, without copying its data
-    #[command(after_help = "Exit status: 6 if all was restored, but the snapshot lacks some writes to it.")]
+    #[command(
+        after_help = "Exit status: 6 if some files were left out, or the snapshot lacks writes to them."
+    )]
     Restore(restore::Options),
     /// Show a directory's schedules, or have its snapshots taken and deleted regularly
     Schedule(schedule::Options),
