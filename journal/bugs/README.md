@@ -8,9 +8,14 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
+| [A short save in a snapshot from before finalising replaces a good file](older-snapshot-restores-a-short-save.md) | lost data |
+| [A restore loses both versions of a replaced file whose successor has been renamed](renamed-successor-costs-a-backup-both-versions.md) | lost data |
+| [A backup misses the open files of a host that is cut off](backup-misses-a-silent-hosts-open-files.md) | wrong answer |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [Drives that return after a volume's restore change its files](merge-after-a-restore-changes-restored-files.md) | wrong answer |
+| [A backup by the previous release's command takes every half-written file for a log](older-backup-takes-saves-for-logs.md) | wrong answer |
+| [A half-written file passes for whole after a restore, if a rename has since replaced it](restore-vouches-for-a-replaced-half-file.md) | wrong answer |
 | [`lseek` can show a size before other hosts have it](seek-shows-a-size-before-other-hosts-have-it.md) | wrong answer |
 | [Some fixes narrowed a promise](some-fixes-narrowed-a-promise.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |

@@ -1,0 +1,14 @@
+# A short save in a snapshot from before finalising replaces a good file
+
+**Status:** open. **Kind:** lost data. **Area:** snapshots.
+
+**How it showed.** At format level 7, a snapshot was taken of a file whose host had died with unsynced writes. The file was saved again, and the upgrade was finalised.
+`catena snapshot restore --replace` then put the short file in the good one's place, where it could be synced and linked. The command named it and exited with 6, as it does when it leaves such a file out.
+
+**Found by.** An outside test of the recovery commands.
+
+**Cause.** A restore leaves out only a snapshot's short members, which are recorded from level 8 on (`record_short_members` in `meta/src/volume/snapshots/omissions.rs`). An older snapshot has only its omissions, which `restore_file` does not consult.
+
+**Fix.** None has been built. In a snapshot from before level 8, each incomplete file could count as short. That would leave out its logs too.
+
+**Test.** `test_a_short_save_in_a_snapshot_from_before_finalising_replaces_no_good_file` in `testing/regressions/test_gaps_in_backups.py` is expected to fail.
