@@ -7,8 +7,11 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
+| [Python: a job's end forgets that its last write was refused](exit-forgets-a-refused-write.md) | lost data |
+| [Python: a write that fails in a finaliser aborts the exit, which loses other files' writes](failed-write-in-a-finaliser-aborts-the-job.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
 | [A short save in a snapshot from before finalising replaces a good file](older-snapshot-restores-a-short-save.md) | lost data |
+| [Python: a refused write keeps its file open, so the short save can be published](refused-write-keeps-its-file-open.md) | lost data |
 | [A restore loses both versions of a replaced file whose successor has been renamed](renamed-successor-costs-a-backup-both-versions.md) | lost data |
 | [A backup misses the open files of a host that is cut off](backup-misses-a-silent-hosts-open-files.md) | wrong answer |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
