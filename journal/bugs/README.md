@@ -16,6 +16,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A backup misses the open files of a host that is cut off](backup-misses-a-silent-hosts-open-files.md) | wrong answer |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
+| [Python: a long write that raises leaves its first bytes in the file](long-refused-write-leaves-its-first-bytes.md) | wrong answer |
 | [Drives that return after a volume's restore change its files](merge-after-a-restore-changes-restored-files.md) | wrong answer |
 | [A backup by the previous release's command takes every half-written file for a log](older-backup-takes-saves-for-logs.md) | wrong answer |
 | [A half-written file passes for whole after a restore, if a rename has since replaced it](restore-vouches-for-a-replaced-half-file.md) | wrong answer |

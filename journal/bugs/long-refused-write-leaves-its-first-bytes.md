@@ -1,0 +1,13 @@
+# Python: a long write that raises leaves its first bytes in the file
+
+**Status:** open. **Kind:** wrong answer. **Area:** the Python package.
+
+**How it showed.** At a quota, a text file's `write` of 40 MiB raised `EDQUOT`. The job wrote one line in its place, and `close` succeeded. The file had that line, and then 16 MiB of the refused text.
+
+**Found by.** An independent test that compared refused saves through the package with those on a mount.
+
+**Cause.** `Client::write` stores a long write in steps of 16 MiB, and gives the same error whichever step is refused. The package takes that error to mean that nothing was stored, so it neither moves the position nor counts a gap. A mount returns a short count.
+
+**Fix.** None yet. Repeat the write, or truncate the file.
+
+**Test.** `test_a_long_write_that_raises_stores_nothing_or_fails_the_close` in `testing/regressions/test_long_refused_text.py` is expected to fail.
