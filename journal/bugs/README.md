@@ -15,6 +15,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A short save in a snapshot from before finalising replaces a good file](older-snapshot-restores-a-short-save.md) | lost data |
 | [Python: a refused write keeps its file open, so the short save can be published](refused-write-keeps-its-file-open.md) | lost data |
 | [A restore loses both versions of a replaced file whose successor has been renamed](renamed-successor-costs-a-backup-both-versions.md) | lost data |
+| [Restoring the chain table discards the kept copies of lost writes](table-restore-discards-kept-writes.md) | lost data |
 | [A backup misses the open files of a host that is cut off](backup-misses-a-silent-hosts-open-files.md) | wrong answer |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
