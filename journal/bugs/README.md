@@ -10,6 +10,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A directory's rename does not report a log's second loss](directory-rename-misses-a-logs-second-loss.md) | lost data |
 | [A directory's rename skips the log of a writer that wakes meanwhile](directory-rename-skips-a-woken-writers-log.md) | lost data |
 | [Python: a job's end forgets that its last write was refused](exit-forgets-a-refused-write.md) | lost data |
+| [A save whose last write got `EIO` unseen is published](failed-last-write-is-published.md) | lost data |
 | [Python: a write that fails in a finaliser aborts the exit, which loses other files' writes](failed-write-in-a-finaliser-aborts-the-job.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
 | [A short save in a snapshot from before finalising replaces a good file](older-snapshot-restores-a-short-save.md) | lost data |
