@@ -8,7 +8,7 @@
 
 **Cause.** Such a `close` did not ask meta, because no other host buffers while a descriptor appends. That overlooked early appends, and losses from before the `open`.
 
-**Fix.** It asks as any other writer's `close` does. A log's lost tail is still exempt. The chaos check allows it to report a loss on the same conditions.
+**Fix.** It asks as any other writer's `close` does. A log's lost tail is still exempt. The chaos check allows it to report a loss on the same conditions, and no `close` to report another host's lost tail.
 
 **Cost.** One more request for each `close` of a shared log, which waits for the appends that have returned. It makes no commit and recalls nobody. When all of 300, 3,000 or 12,500 appenders close at once, meta takes 2 steps for each.
 If a log without `O_APPEND` has lost writes, its later appenders' closes fail too, until `sync FILE`.

@@ -70,7 +70,7 @@ fn reports_dropped_writes(history: &History, call: &Call) -> bool {
 /// and afterwards once through each descriptor that was already open.
 ///
 /// Another host's call needs more: a write that is not durable when it returns, and for a descriptor that was opened to
-/// append, one that was not made beside an appender. Emptying the file clears the loss.
+/// append, one that was not made beside an appender. Its `close` is not told of a log's tail. Emptying the file clears the loss.
 fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) -> bool) -> bool {
     let on_file = || history.calls.iter().filter(|other| other.path == call.path);
     let creates =
@@ -88,6 +88,7 @@ fn reports_loss_of(history: &History, call: &Call, is_meant: impl Fn(u16, Time) 
         let is_buffered = change.writes() && !is_sync(history, change);
         match is_appender(call) {
             _ if change.host == call.host || creates(change) => true,
+            _ if call.request == Request::Close && change.writes() && is_appender(change) => false,
             true if !may_lose_leader_too(history, lost_at) => is_buffered && !is_beside_appender(change),
             // A new meta leader assumes that each writer of a log which does not return had appends pending.
             _ => is_buffered || is_log && change.writes(),
@@ -436,6 +437,24 @@ mod tests {
             assert_eq!(verdict(&sketch).is_empty(), is_alone);
             sketch.through(log, Request::Sync { data_only: false }, EIO);
             assert!(!verdict(&sketch).is_empty());
+        }
+    }
+
+    #[test]
+    fn another_hosts_close_may_report_a_lost_overwrite_but_no_logs_tail() {
+        let open = |access| Request::Open(Mode { access, ..Mode::default() });
+        let record = Request::Append { length: 8, stamp: 1 };
+        for (access, change, violations) in [(Access::Update, write(0, 8, 1), 0), (Access::Append, record, 1)]
+        {
+            for closer in [Access::Update, Access::Append] {
+                let mut sketch = Sketch::default();
+                let lost = sketch.call(1, "file", open(access), Reply::Done).id;
+                sketch.through(lost, change.clone(), Reply::Done);
+                sketch.hit(1);
+                let file = sketch.call(0, "file", open(closer), Reply::Done).id;
+                sketch.through(file, Request::Close, EIO);
+                assert_eq!(verdict(&sketch).len(), violations, "{change:?}");
+            }
         }
     }
 

@@ -7,14 +7,14 @@
 //! - A file that cannot be found in a snapshot is a fact like any other. The caller may have its name from an earlier snapshot.
 //! - Each fact that a read of the live tree shows was true during that read.
 //! - A restored file has its snapshot's bytes, except where it has been written since.
-//! - A restore leaves a file out only if one of its writers was lost or crashed before the snapshot was taken.
+//! - A restore leaves a file out only if a host that had it open for writing was lost or crashed before the snapshot was taken.
 
 use std::collections::{BTreeMap, HashMap};
 
 use super::facts::{self, Fact, Window, facts, is_change, name_made};
 use super::{GRID, NAMES, RESTORED, SNAPSHOTS, TREE, length_of};
 use crate::check::{Violation, group_by};
-use crate::history::{Access, Call, History, NEVER, Reply, Request, Run, Stamp};
+use crate::history::{Access, Call, History, Mapped, NEVER, Reply, Request, Run, Stamp};
 
 /// One use of a snapshot's name.
 #[derive(Clone, Copy)]
@@ -97,11 +97,17 @@ pub fn is_excused_by_lost_writer(history: &History, call: &Call) -> bool {
     let may_write = |it: &&Call| {
         is_change(it) || matches!(it.request, Request::Open(mode) if mode.access != Access::Read)
     };
-    history.calls.iter().filter(|it| in_tree(&it.path) == Some(name)).filter(may_write).any(|it| {
+    let on_file = || history.calls.iter().filter(|it| in_tree(&it.path) == Some(name));
+    // A `close` that succeeds leaves nothing to lose. But the kernel tells of a mapping's end only later.
+    let is_unmapped = |it: &&Call| history.mode(it).is_some_and(|mode| mode.mapped == Mapped::No);
+    let closes = on_file().filter(|it| it.request == Request::Close && it.answered()).filter(is_unmapped);
+    let closed_at = HashMap::<_, _>::from_iter(closes.filter_map(|it| Some((it.handle?, it.end))));
+    on_file().filter(may_write).any(|it| {
+        let until = closed_at.get(&it.handle.unwrap_or(it.id)).map_or(taken, |&closed| closed.min(taken));
         let mut crashes = history.timeline.crashes_of(it.host);
         it.start <= taken
-            && (history.timeline.losses_during(it.host, it.start, taken).next().is_some()
-                || crashes.any(|crash| crash.from <= taken && it.start <= crash.until))
+            && (history.timeline.losses_during(it.host, it.start, until).next().is_some()
+                || crashes.any(|crash| crash.from <= until && it.start <= crash.until))
     })
 }
 
@@ -393,10 +399,14 @@ mod tests {
         let mut sketch = Sketch::default();
         sketch.open_to_write(1, &format!("{TREE}/written"));
         sketch.open(1, &format!("{TREE}/read"));
+        let closed = sketch.open_to_write(1, &format!("{TREE}/closed"));
+        sketch.through(closed, write(0, 8, 1), Reply::Done);
+        sketch.through(closed, Request::Close, Reply::Done);
         for lost in [sketch.then(|it| it.hit(1)), sketch.then(|it| it.crash_process(1))] {
             assert!(is_excused(&lost.then(create), "written", libc::ENODATA));
             assert!(!is_excused(&lost.then(create), "written", libc::EIO));
             assert!(!is_excused(&lost.then(create), "read", libc::ENODATA));
+            assert!(!is_excused(&lost.then(create), "closed", libc::ENODATA));
         }
         assert!(!is_excused(&sketch.then(|it| it.hit(2)).then(create), "written", libc::ENODATA));
         assert!(!is_excused(&sketch.then(create).then(|it| it.hit(1)), "written", libc::ENODATA));
