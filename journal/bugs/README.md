@@ -15,7 +15,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
 | [A short save in a snapshot from before finalising replaces a good file](older-snapshot-restores-a-short-save.md) | lost data |
 | [Python: a refused write keeps its file open, so the short save can be published](refused-write-keeps-its-file-open.md) | lost data |
-| [A restore loses both versions of a replaced file whose successor has been renamed](renamed-successor-costs-a-backup-both-versions.md) | lost data |
 | [Restoring the chain table discards the kept copies of lost writes](table-restore-discards-kept-writes.md) | lost data |
 | [A backup misses the open files of a host that is cut off](backup-misses-a-silent-hosts-open-files.md) | wrong answer |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
@@ -295,6 +294,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A removal or a rename by a name that was not cached ignored a lost lock](removal-by-an-uncached-name-ignored-a-lost-lock.md) | lost data |
 | [A rename published a file without the stores to its mapping](rename-skips-mapped-stores.md) | lost data |
 | [A renamed directory lost its unsynced shard](renamed-directory-lost-its-unsynced-shard.md) | lost data |
+| [A restore loses both versions of a replaced file whose successor has been renamed](renamed-successor-costs-a-backup-both-versions.md) | lost data |
 | [A repair overlooked a former member's last acknowledged write](repair-overlooked-a-staged-version.md) | lost data |
 | [A repair or a drain took preallocated room, and the whole file was then dropped](repair-took-preallocated-room.md) | lost data |
 | [A holder that asked for its `flock` lock again did not learn that it had lost it](repeated-flock-hid-a-lost-lock.md) | lost data |

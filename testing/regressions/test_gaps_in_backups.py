@@ -99,7 +99,6 @@ def test_a_half_written_file_in_an_older_commands_backup_is_not_published(lab: L
     expect(isinstance(moved, OSError), "the short shard is published")
 
 
-@known_issue("renamed-successor-costs-a-backup-both-versions")
 def test_a_replaced_file_is_restored_although_its_successor_has_been_renamed(lab: Lab) -> None:
     lab.up()
     write_file(lab.path(0, "latest"), old := b"a" * CHUNK)

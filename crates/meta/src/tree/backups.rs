@@ -6,13 +6,14 @@
 //! the copy, or the file no longer has a chunk there.
 //!
 //! A file that a rename replaces is *displaced*. A backup knows nothing of its successor, so all its chunks count as replaced,
-//! for as long as the name exists.
+//! for as long as the name exists. If the successor is renamed, its new name counts instead.
 
 use std::ops::Range;
 
 use catena_types::{ChunkId, InodeId};
+use catena_wire::meta::Name;
 
-use super::{Backups, Change, Displaced, Replaced, Totals, Tree, set_counted};
+use super::{Backups, Change, Displaced, Replaced, Totals, Tree, include, set_counted};
 
 /// Chunks are kept for this many of the latest complete backups.
 const PROTECTED_BACKUPS: u64 = 2;
@@ -95,10 +96,21 @@ impl Tree {
         }
         for (row, _) in self.displaced.extract_if(.., |_, after_backups| *after_backups < oldest) {
             self.totals -= Totals::of_displaced(&row.name);
+            self.displaced_by_name.remove(&(row.directory, row.name, row.origin));
         }
     }
 
+    /// The rows of the files that are kept while this name exists.
+    pub fn displaced_at(&self, (directory, name): (InodeId, &[u8])) -> Vec<(Displaced, u64)> {
+        let key = |origin| (directory, Name::from(name), InodeId(origin));
+        let keys = self.displaced_by_name.range(key(0)..=key(u64::MAX)).cloned();
+        let files = keys.map(|(directory, name, origin)| Displaced { origin, directory, name });
+        files.map(|file| (file.clone(), self.displaced[&file])).collect()
+    }
+
     pub(super) fn set_displaced(&mut self, file: Displaced, after_backups: Option<u64>) {
+        let key = (file.directory, file.name.clone(), file.origin);
+        include(&mut self.displaced_by_name, key, after_backups.is_some());
         set_counted(&mut self.displaced, file, after_backups, &mut self.totals, |it, _| {
             Totals::of_displaced(&it.name)
         });

@@ -110,6 +110,8 @@ pub struct Tree {
     pub replaced: BTreeMap<ChunkId, Replaced>,
     /// With how many backups had been completed by then.
     pub displaced: BTreeMap<Displaced, u64>,
+    /// The keys of `displaced`, as directory, name and origin. Derived.
+    displaced_by_name: BTreeSet<(InodeId, Name, InodeId)>,
     /// The first of each run of chunks that a restore or a check found lost, for as long as a file has it.
     pub lost_chunks: BTreeMap<ChunkId, LostChunk>,
     /// `None` if no leader has dated a loss since the last restore.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChunkId, ClientId, Era, Feature, InodeId, Layout, Moment, Place, Run};
-use catena_wire::meta::Commit;
+use catena_wire::meta::{Commit, RenameMode};
 
 use super::Volume;
 use crate::tree::{Change, Displaced, Garbage, Taint, Tree};
@@ -241,6 +241,23 @@ impl Volume {
                 let file = Displaced { origin, directory, name: name.into() };
                 self.change(Change::Displaced { file, after_backups: Some(self.tree.backups.completed) });
             }
+        }
+    }
+
+    /// For a rename: what was kept for the sake of each file's old name is now kept for its new one.
+    pub(super) fn move_displaced(&mut self, from: (InodeId, &[u8]), to: (InodeId, &[u8]), how: RenameMode) {
+        let moves =
+            [(from, to), (to, from)].into_iter().take(if how == RenameMode::Exchange { 2 } else { 1 });
+        let rows =
+            moves.flat_map(|(old, new)| self.tree.displaced_at(old).into_iter().map(move |it| (it, new)));
+        let rows = Vec::from_iter(rows);
+        for ((file, _), _) in &rows {
+            self.change(Change::Displaced { file: file.clone(), after_backups: None });
+        }
+        for ((Displaced { origin, .. }, after), (directory, name)) in rows {
+            let file = Displaced { origin, directory, name: name.into() };
+            let after_backups = self.tree.displaced.get(&file).copied().max(Some(after));
+            self.change(Change::Displaced { file, after_backups });
         }
     }
 

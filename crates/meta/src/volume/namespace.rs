@@ -411,6 +411,7 @@ impl Volume {
         self.set_entry(from, other.filter(|_| how == RenameMode::Exchange));
         self.set_entry(to, Some(moved));
         self.moved_to(moved.0, to);
+        self.move_displaced(from, to, how);
         match other {
             Some((other, _)) if how == RenameMode::Exchange => self.moved_to(other, from),
             Some((other, _)) => {

@@ -1,7 +1,9 @@
 //! Meta's own writes and deletions, in files that snapshots hold.
 
 use catena_types::{ChunkId, FormatLevel, Place};
+use catena_wire::meta::RenameMode;
 
+use super::namespace::rename as rename_as;
 use super::snapshots::rename;
 use super::*;
 use crate::tree::Change;
@@ -225,6 +227,30 @@ fn a_file_that_a_rename_replaced_is_kept_for_the_last_two_backups_and_only_while
             back_up(&mut rig)
         }
         assert!(!rig.volume.tree.is_kept_for_backups(backed_up));
+    }
+}
+
+#[test]
+fn a_file_that_a_rename_replaced_is_kept_until_its_renamed_successor_is_removed() {
+    for how in [RenameMode::Replace, RenameMode::Exchange] {
+        let mut rig = Rig::new();
+        rig.volume.raise_format_level(FormatLevel::NEWEST);
+        let inode = rig.make_written("latest", 10);
+        let chunk = rig.volume.tree.inodes[&inode].layout.place(0).unwrap().chunk(inode, 0);
+        rig.ask(Request::KeepForBackup { is_complete: false, is_for_last_page: false }).unwrap();
+        ["draft", "other"].into_iter().for_each(|name| _ = rig.make_written(name, 10));
+        rig.call(A, rename((ROOT, "draft"), (ROOT, "latest"))).unwrap();
+        rig.volume.change(Change::Inode { inode, record: None });
+        if how == RenameMode::Exchange {
+            rig.call(A, rename_as((ROOT, "other"), (ROOT, "latest"), how)).unwrap();
+            remove(&mut rig, "latest");
+        } else {
+            rig.call(A, rename((ROOT, "latest"), (ROOT, "other"))).unwrap();
+        }
+        assert!(rig.volume.tree.is_kept_for_backups(chunk) && rig.volume.tree.displaced.len() == 1);
+        assert_eq!(rig.store.load().tree(), &rig.volume.tree);
+        remove(&mut rig, "other");
+        assert!(!rig.volume.tree.is_kept_for_backups(chunk));
     }
 }
 

@@ -2,7 +2,7 @@ use bytes::Bytes;
 
 use super::*;
 
-fn rename(from: (InodeId, &str), to: (InodeId, &str), how: RenameMode) -> Operation {
+pub(super) fn rename(from: (InodeId, &str), to: (InodeId, &str), how: RenameMode) -> Operation {
     Operation::Rename {
         parent: from.0,
         name: from.1.into(),
