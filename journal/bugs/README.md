@@ -13,7 +13,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A save whose last write got `EIO` unseen is published](failed-last-write-is-published.md) | lost data |
 | [Python: a write that fails in a finaliser aborts the exit, which loses other files' writes](failed-write-in-a-finaliser-aborts-the-job.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
-| [A short save in a snapshot from before finalising replaces a good file](older-snapshot-restores-a-short-save.md) | lost data |
 | [Python: a refused write keeps its file open, so the short save can be published](refused-write-keeps-its-file-open.md) | lost data |
 | [Restoring the chain table discards the kept copies of lost writes](table-restore-discards-kept-writes.md) | lost data |
 | [A backup misses the open files of a host that is cut off](backup-misses-a-silent-hosts-open-files.md) | wrong answer |
@@ -258,6 +257,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a power cut, meta served an old copy of etcd before the chains were found unproven](old-copy-was-served-before-chains-were-unproven.md) | lost data |
 | [An old meta leader deleted the chunks of restored files](old-leader-deleted-restored-files.md) | lost data |
 | [If the newer copy dies during a merge, the older one takes over with no doubt](older-copy-takes-over-during-a-merge.md) | lost data |
+| [A short save in a snapshot from before finalising replaces a good file](older-snapshot-restores-a-short-save.md) | lost data |
 | [Another host's older store could replace a synced write](older-store-replaces-a-synced-write.md) | lost data |
 | [One descriptor's `fsync` hid a dead host's lost writes from all the others](one-sync-hid-a-loss-from-the-others.md) | lost data |
 | [One truncate emptied two files](one-truncate-emptied-two-files.md) | lost data |

@@ -114,7 +114,6 @@ def test_a_replaced_file_is_restored_although_its_successor_has_been_renamed(lab
     expect(found == old, f"the file reads {summary(found)}")
 
 
-@known_issue("older-snapshot-restores-a-short-save")
 def test_a_short_save_in_a_snapshot_from_before_finalising_replaces_no_good_file(lab: Lab) -> None:
     start_unfinalised(lab)
     (tree := lab.path(0, "tree")).mkdir()

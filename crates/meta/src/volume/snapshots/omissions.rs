@@ -96,17 +96,26 @@ impl Volume {
     }
 
     /// A chunk that is lost or in doubt fails every file that names it. Missing writes leave no such trace, so a restore needs this list.
-    /// A log that has lost only its tail is worth restoring as it is.
+    /// A log that has lost only its tail is worth restoring as it is. Even an empty list is stored, to tell the snapshot from older ones.
     fn record_short_members(&mut self, id: u64) {
         let dropped =
             self.files_with_dropped_writes().filter(|&it| self.unreported_loss(it) == Unsynced::Writes);
         let short = dropped.chain(self.files_that_end_short()).chain(self.files_with_stores_in_doubt());
         let short = BTreeSet::from_iter(short.filter(|&it| self.tree.snapshots.view_of(id, it).is_some()));
-        if !short.is_empty() && self.tree.format_level.allows(Feature::StoredFlaws) {
+        if self.tree.format_level.allows(Feature::StoredFlaws) {
             self.change(Change::ShortMembers {
                 id,
                 files: Some(short.into_iter().take(MAX_RECORDED).collect()),
             });
+        }
+    }
+
+    /// Whether the file may lack writes, although it reads well. A snapshot from before [`Feature::StoredFlaws`] does not say why a
+    /// file is incomplete.
+    pub(super) fn is_short_member(&self, id: u64, member: InodeId) -> bool {
+        match self.tree.snapshots.short_members.get(&id) {
+            Some(files) => files.binary_search(&member).is_ok(),
+            None => self.omissions_of(id).is_some_and(|it| it.files.iter().any(|file| file.inode == member)),
         }
     }
 

@@ -30,8 +30,7 @@ impl Volume {
         }
         let (old, layout) = (source.record.clone(), source.layout.clone());
         let is_dense = self.tree.is_dense_view(&source);
-        let short = self.tree.snapshots.short_members.get(&source.snapshot_id);
-        let is_short = short.is_some_and(|files| files.binary_search(&source.member).is_ok());
+        let is_short = self.is_short_member(source.snapshot_id, source.member);
         let mut origins = self.tree.origins_of_view(&source);
         let parts = by_origin(view, &origins, &layout).into_iter();
         let retained = Vec::from_iter(
