@@ -354,6 +354,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A `write` dropped the page that a `read` was filling, and `msync` succeeded](write-dropped-the-page-that-a-read-was-filling.md) | lost data |
 | [A write into an unreadable block was acknowledged, and destroyed the block](write-into-unreadable-block-destroyed-it.md) | lost data |
 | [While a chain was down, writes were accepted against its room, and then dropped](write-was-dropped-beside-a-chain-that-was-down.md) | lost data |
+| [A former holder's write replaced the next holder's, if the lock was in another volume](write-was-sent-again-after-a-lost-lock.md) | lost data |
 | [Writers of a shared file that were cut off together lost their unsynced slices](writers-cut-off-together-lost-their-slices.md) | lost data |
 | [A full cluster dropped small writes, and appends to sparse files](writes-were-promised-less-room-than-they-took.md) | lost data |
 | [An absentee's unfinished write was merged although the chain had begun a later one](absentees-write-was-merged-beneath-a-later-one.md) | wrong answer |

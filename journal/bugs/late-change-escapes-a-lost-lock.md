@@ -20,7 +20,7 @@
 - By reading alone: the kernel can hold a killed process's asynchronous write back while other processes fill all its places for background requests (`flush_bg_queue` in `fs/fuse/dev.c`). The mount cannot wait for a request that it has not received.
 
 **Left to try.** For the first case, keep the dead process's locks until its other handles have been released. For the second, pass the former holder's name with the lock, so that the next holder can fence it in each volume.
-Three attempts to lose data by the second case failed. The holder was cut off from the lock's volume, and then from the file's chain at once, from the chain after 7 s, or from everything after 5 s. The next holder's write survived each time.
+The second case [did lose data](write-was-sent-again-after-a-lost-lock.md) while the client sent such a write again. It now takes one attempt that the network or a server holds up past the next holder's write, which no run has shown.
 
 **Test.** `test_a_holders_stores_wait_while_its_lock_in_another_volume_is_in_doubt` in `testing/regressions/test_lost_locks.py`.
 In `testing/regressions/test_limits_of_lost_hosts.py`, `test_a_killed_processs_write_to_a_registered_file_does_not_land_late` is expected to fail, and `test_a_lock_that_is_lost_in_one_volume_fences_no_file_in_another` shows that the second case has no fence.

@@ -11,7 +11,7 @@
 //!
 //! While the session of an exclusive lock has run out, its holders' changes and stores wait, whichever volume they are for.
 //!
-//! A call can wait through a whole partition, so it is checked after each wait for a lease or for meta. The thread that serves it
+//! A call can wait through a whole partition, so it is checked after each wait for a lease, for meta or for a chain. The thread that serves it
 //! knows its [`Caller`] for that, as it knows its [interrupt].
 
 use std::cell::{Cell, RefCell};
@@ -165,6 +165,15 @@ impl Change {
         CHANGE.with_borrow(Clone::clone)
     }
 
+    fn run<T>(core: &Arc<Core>, caller: Caller, is_under_new_lock: bool, work: impl FnOnce() -> T) -> T {
+        let (passed, is_under_new_lock) = (RefCell::default(), Cell::new(is_under_new_lock));
+        let outer =
+            CHANGE.replace(Some(Rc::new(Self { core: core.clone(), caller, passed, is_under_new_lock })));
+        let outcome = work();
+        CHANGE.set(outer);
+        outcome
+    }
+
     /// Locks no inode.
     fn new_hazards(&self) -> Option<Hazards> {
         if !self.core.has_used_locks.load(SeqCst) || self.is_under_new_lock.get() {
@@ -207,6 +216,25 @@ impl Change {
     }
 }
 
+/// The change that one thread is making, for the threads that make parts of it.
+pub(crate) struct SharedChange(Option<(Arc<Core>, Caller, bool)>);
+
+impl SharedChange {
+    pub fn current() -> Self {
+        Self(Change::current().map(|it| (it.core.clone(), it.caller, it.is_under_new_lock.get())))
+    }
+
+    /// Runs `part` for the change's caller.
+    pub fn join<T>(&self, part: impl FnOnce() -> T) -> T {
+        match &self.0 {
+            Some((core, caller, is_under_new_lock)) if Change::current().is_none() => {
+                Change::run(core, *caller, *is_under_new_lock, part)
+            }
+            _ => part(),
+        }
+    }
+}
+
 /// The user for whom this thread is making a change.
 pub(crate) fn current_user() -> Option<u32> {
     Change::current().map(|change| change.caller.user)
@@ -243,16 +271,7 @@ impl Client {
 
     /// Runs `change`. The changes that it makes on this thread fail with `EIO` if `caller` has lost an exclusive lock.
     pub fn change_as<T>(&self, caller: Caller, change: impl FnOnce() -> T) -> T {
-        let (passed, is_under_new_lock) = Default::default();
-        let outer = CHANGE.replace(Some(Rc::new(Change {
-            core: self.core.clone(),
-            caller,
-            passed,
-            is_under_new_lock,
-        })));
-        let outcome = change();
-        CHANGE.set(outer);
-        outcome
+        Change::run(&self.core, caller, false, change)
     }
 }
 

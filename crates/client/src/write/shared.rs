@@ -14,6 +14,7 @@ use catena_wire::meta::{self, AfterCommit, LeaseMode, Operation, Release, Reply}
 use crate::chunk_io::StoredChunk;
 use crate::client::Core;
 use crate::inode::{Guard, Inode, State};
+use crate::lost_locks::{self, SharedChange};
 use crate::piece::{CHUNK, Piece, indexes, pieces, touches_hole};
 use crate::{Error, Result, interrupt};
 
@@ -70,10 +71,11 @@ impl Core {
         let range = offset..offset + bytes.len() as u64;
         let work = progress.remaining(range.clone()).map(|piece| Some((piece, state.locate(piece.index)?)));
         let work: Vec<_> = work.collect::<Option<_>>().ok_or_else(Error::unexpected_reply)?;
+        let change = SharedChange::current();
         let write_all = || {
             in_parallel(&work, |&(piece, chunk)| {
                 let chunk = if extends { chunk } else { self.including(piece, chunk) };
-                self.write_piece(inode, epoch, piece, chunk, &bytes[piece.in_buffer(offset)])
+                change.join(|| self.write_piece(inode, epoch, piece, chunk, &bytes[piece.in_buffer(offset)]))
             })
         };
         // Any chunk that has been sent may land, so an interrupt could leave a gap between two that have.
@@ -163,7 +165,7 @@ impl Core {
     }
 
     /// Makes no further attempt once the lease of this epoch is lost, because the chain may have lost its fence since.
-    /// The file must be unlocked.
+    /// Nor once the caller has lost a lock, which ends no lease in another volume. The file must be unlocked.
     pub(super) fn patch_under_lease(
         &self,
         inode: &Inode,
@@ -175,8 +177,9 @@ impl Core {
         let is_lost = Cell::new(false);
         // In this order: a rejoin ends a lost mode before it makes the session valid.
         let was_leased_at = |moment| {
+            let has_locks = lost_locks::check_caller().is_ok();
             let was_valid = inode.session.was_valid_at(moment);
-            is_lost.set(inode.state.lock().mode.epoch() != Some(epoch));
+            is_lost.set(!has_locks || inode.state.lock().mode.epoch() != Some(epoch));
             was_valid && !is_lost.get()
         };
         let outcome = self.io.interruptibly_unless(&|| is_lost.get(), |deadline| {
