@@ -9,11 +9,8 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 |---|---|
 | [A directory's rename does not report a log's second loss](directory-rename-misses-a-logs-second-loss.md) | lost data |
 | [A directory's rename skips the log of a writer that wakes meanwhile](directory-rename-skips-a-woken-writers-log.md) | lost data |
-| [Python: a job's end forgets that its last write was refused](exit-forgets-a-refused-write.md) | lost data |
 | [A save whose last write got `EIO` unseen is published](failed-last-write-is-published.md) | lost data |
-| [Python: a write that fails in a finaliser aborts the exit, which loses other files' writes](failed-write-in-a-finaliser-aborts-the-job.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
-| [Python: a refused write keeps its file open, so the short save can be published](refused-write-keeps-its-file-open.md) | lost data |
 | [Restoring the chain table discards the kept copies of lost writes](table-restore-discards-kept-writes.md) | lost data |
 | [A backup misses the open files of a host that is cut off](backup-misses-a-silent-hosts-open-files.md) | wrong answer |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
@@ -188,7 +185,9 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A drive that had changed places with another was given up](drive-that-changed-places-was-given-up.md) | lost data |
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
 | [An exit at the limit on threads lost writes in silence](exit-at-the-thread-limit-lost-writes.md) | lost data |
+| [Python: a job's end forgets that its last write was refused](exit-forgets-a-refused-write.md) | lost data |
 | [A long asynchronous write that failed in part erased other hosts' synced bytes](failed-long-write-erased-the-file.md) | lost data |
+| [Python: a write that fails in a finaliser aborts the exit, which loses other files' writes](failed-write-in-a-finaliser-aborts-the-job.md) | lost data |
 | [A meta failover forgot that an owner had dropped its writes](failover-forgot-an-abandoned-file.md) | lost data |
 | [After a fence on a lone member, two drives could outvote the third](fence-let-two-drives-outvote-the-third.md) | lost data |
 | [A fence on one copy let a lost writer's writes land late](fence-on-one-copy-let-late-writes-land.md) | lost data |
@@ -290,6 +289,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A refused append through io_uring truncated the log](refused-ring-append-truncated-the-log.md) | lost data |
 | [A save whose last write was refused was published, if other bytes stood at its end](refused-slice-was-published.md) | lost data |
 | [A mapped array that met the quota read as zeros](refused-stores-read-as-zeros.md) | lost data |
+| [Python: a refused write keeps its file open, so the short save can be published](refused-write-keeps-its-file-open.md) | lost data |
 | [A remount during a failing long write erased other hosts' synced bytes](remount-forgot-a-failed-long-write.md) | lost data |
 | [A removal or a rename by a name that was not cached ignored a lost lock](removal-by-an-uncached-name-ignored-a-lost-lock.md) | lost data |
 | [A rename published a file without the stores to its mapping](rename-skips-mapped-stores.md) | lost data |

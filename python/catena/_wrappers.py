@@ -111,7 +111,8 @@ def wrappers_of(stream: object) -> list[object]:
         if is_frozen:
             gc.unfreeze()
         holders = gc.get_referrers(stream)
-        holders += gc.get_referrers(*(each for each in holders if type(each) is dict))
+        # The list is among these. With `+=` it would contain itself, and so keep the stream open.
+        holders = holders + gc.get_referrers(*(each for each in holders if type(each) is dict))
     finally:
         if is_frozen:
             gc.freeze()

@@ -70,6 +70,13 @@ pub fn os_error(error: &Error, path: &OsStr) -> PyErr {
     PyOSError::new_err((error.errno(), message, (!path.is_empty()).then(|| path.to_owned())))
 }
 
+/// Call before looking into an error. PyO3 would make the exception under `Python::attach`, which panics once the interpreter
+/// is finalising.
+pub fn instantiated(python: Python<'_>, error: PyErr) -> PyErr {
+    error.restore(python);
+    PyErr::fetch(python)
+}
+
 /// Intercepts SIGINT ahead of Python's handler, only for the length of one call, so that no other library
 /// sees this handler installed.
 struct CtrlC {

@@ -19,7 +19,7 @@ use pyo3::prelude::*;
 
 use crate::backend::Backend;
 use crate::batch::in_parallel;
-use crate::call::{call, detached, os_error};
+use crate::call::{call, detached, instantiated, os_error};
 use crate::handle::Handle;
 use crate::paths::{Opening, Paths, copy_attributes, extended_attributes};
 use crate::process::LocalClient;
@@ -215,6 +215,7 @@ impl Session {
                 }
             })
         });
+        let outcome = outcome.map_err(|error| instantiated(python, error));
         if outcome.as_ref().is_err_and(|error| error.is_instance_of::<PyOSError>(python)) {
             python.check_signals()?;
             self.unreported.lock().remove(&source);

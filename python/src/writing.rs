@@ -7,6 +7,7 @@
 use pyo3::intern;
 use pyo3::prelude::*;
 
+use crate::call::instantiated;
 use crate::handle::Handle;
 
 /// Gives the attribute `write`. A forked child calls its parent's copy of this, so it uses no static.
@@ -52,6 +53,7 @@ pub fn compress<'py>(stream: &Bound<'py, PyAny>, data: &Bound<'py, PyAny>) -> Py
 
 fn count_gap<T>(stream: &Bound<'_, PyAny>, data: &Bound<'_, PyAny>, outcome: PyResult<T>) -> PyResult<T> {
     let python = stream.py();
+    let outcome = outcome.map_err(|error| instantiated(python, error));
     if let Err(error) = &outcome {
         // It is counted first, because a further signal can end the Python code that finds it harmless.
         stream

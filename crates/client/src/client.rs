@@ -14,6 +14,7 @@ use catena_recovery::RecoveryTable;
 use catena_types::{InodeId, default_host_cache_mib};
 use catena_wire::meta::{self, AfterCommit, Reply, Request, VolumeId};
 use catena_wire::{Credentials, Endpoint, Scope, ThreadPool};
+use rustix::io::Errno;
 
 use crate::chunk_io::ChunkIo;
 use crate::data_cache::DataCache;
@@ -288,7 +289,7 @@ impl Client {
 
     /// For a process that may be about to end: as [`Self::shutdown`], but the client keeps its locks and can go on.
     pub fn hand_files_back(&self) -> Result<()> {
-        let outcome = self.core.flush_all()?;
+        let outcome = self.core.flush_before_end()?;
         self.core.give_read_leases_back();
         outcome
     }
@@ -304,7 +305,8 @@ impl Client {
     /// After `EINTR` the client has not stopped.
     pub fn shutdown(&self) -> Result<()> {
         self.core.is_stopping.store(true, SeqCst);
-        let outcome = self.core.flush_all().inspect_err(|_| self.core.is_stopping.store(false, SeqCst))?;
+        let outcome =
+            self.core.flush_before_end().inspect_err(|_| self.core.is_stopping.store(false, SeqCst))?;
         for session in self.core.sessions.all() {
             session.leave();
         }
@@ -401,6 +403,21 @@ impl Core {
             Ok(())
         })?;
         Ok(loss.into_inner().map_or_else(|| self.check_no_error_to_report(), Err))
+    }
+
+    /// As [`Self::flush_all`], for a client whose handles may never be closed. So their refused writes are reported now.
+    fn flush_before_end(self: &Arc<Self>) -> Result<Result<()>> {
+        let outcome = self.flush_all()?;
+        for file in self.handles.all().iter().filter(|file| file.refusal().is_some()) {
+            // Any other error says that the file or the session has gone.
+            if let Err(error) = self.report_refused_write(file, &mut file.inode.state.lock())
+                && error.is_errno(Errno::INTR)
+            {
+                return Err(error);
+            }
+            self.flushed_files.fetch_add(1, SeqCst);
+        }
+        Ok(outcome)
     }
 
     pub fn check_no_error_to_report(&self) -> Result<()> {
