@@ -52,7 +52,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A dead reader of a file with long runs of zeros counts as having stored to it](reader-of-zeros-counts-as-storing.md) | needless error |
 | [Repair, reboots and fences may miss their limits at full size](recovery-is-slow-at-full-size.md) | broken promise |
 | [A remount is refused while thousands of files are being written](remount-is-refused-with-many-written-files.md) | needless error |
-| [A requeued job's first sync reports lines that it has cut off](requeued-job-gets-its-predecessors-loss.md) | broken promise |
 | [A restore puts a file in doubt that has only grown](restore-doubts-a-file-that-only-grew.md) | broken promise |
 | [A second network interface on the same subnet sends nothing](second-interface-on-one-subnet-is-unused.md) | broken promise |
 | [`sendfile` can give `EAGAIN` from a descriptor with `O_DIRECT`](sendfile-gives-eagain-after-a-long-read.md) | broken promise |
@@ -68,7 +67,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A short checkpoint could be published by renaming its directory](directory-rename-ignores-losses.md) | lost data |
 | [Python: `flush` and `close` succeeded without text that `write` had accepted](flush-succeeded-without-refused-text.md) | lost data |
 | [A few late changes can still follow a lock's next holder](late-change-escapes-a-lost-lock.md) | lost data |
-| [A job that resumed after a pause damaged its successor's file](resumed-job-damaged-its-successors-file.md) | lost data |
 | [Python: some native handlers of SIGTERM run before the writes are saved](some-native-sigterm-handlers-lose-writes.md) | lost data |
 | [`rm` and `shutil.move` that waited through a restore destroyed the only whole checkpoint](tools-outlast-a-restore.md) | lost data |
 | [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
@@ -306,6 +304,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [SIGTERM loses writes after a program has restored its default](restored-handler-loses-writes-at-sigterm.md) | lost data |
 | [`restore table` erased the servers that the backup lacked](restored-table-erased-the-new-servers.md) | lost data |
 | [A restored chain table made an evicted replica a member again](restored-table-seated-an-evicted-replica.md) | lost data |
+| [A job that resumed after a pause damaged its successor's file](resumed-job-damaged-its-successors-file.md) | lost data |
 | [A resync overwrote good copies of a block with a corrupt one](resync-overwrote-good-blocks.md) | lost data |
 | [A backup whose last request was retried counted as two](retried-backup-counted-twice.md) | lost data |
 | [A host that returned from a partition dropped its stores, and told nobody](returning-host-drops-its-stores-unreported.md) | lost data |
@@ -829,6 +828,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Removing the package kept etcd from starting](removing-the-package-kept-etcd-from-starting.md) | broken promise |
 | [A reorder could fail a write that was to be relayed](reorder-could-fail-a-relayed-write.md) | broken promise |
 | [A second restore from one backup puts unchanged files in doubt](repeated-restore-puts-unchanged-files-in-doubt.md) | broken promise |
+| [A requeued job's first sync reports lines that it has cut off](requeued-job-gets-its-predecessors-loss.md) | broken promise |
 | [A user's restore fails if a directory has a `security.` attribute](restore-fails-on-a-security-attribute.md) | broken promise |
 | [`catena restore volume` can restore a volume into a store that is not its own](restore-of-a-volume-uses-the-default-store.md) | broken promise |
 | [A restore did not list files that were already in doubt](restore-omitted-files-already-in-doubt.md) | broken promise |

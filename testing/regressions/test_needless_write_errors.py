@@ -115,29 +115,97 @@ def test_a_paused_writer_does_not_go_on_in_the_file_that_another_has_rewritten(l
         expect(is_stopped, f"case {number} gives {outcome!r}, leaving {found!r}")
 
 
-@known_issue("resumed-job-damaged-its-successors-file")
+def open_synced(path: Path, flags: int = os.O_WRONLY | os.O_CREAT) -> int:
+    os.write(file := os.open(path, flags), b"old")
+    os.fsync(file)
+    return file
+
+
 def test_a_paused_writer_does_not_go_on_in_a_file_that_was_renamed_and_then_read(lab: Lab) -> None:
     lab.up()
     here, there = lab.paths("draft")
-    os.write(file := os.open(here, os.O_WRONLY | os.O_CREAT), b"old")
-    os.fsync(file)
+    file = open_synced(here)
     pause_during(lab, lambda: read_file(there.rename(lab.path(1, "final"))))
     attempt(os.write, file, b"late")
     expect((found := read_file(lab.path(1, "final"))) == b"old", f"the published file has {found!r}")
 
 
-# The line is lost only if the host dies before it has saved it by itself.
-@known_issue("requeued-job-gets-its-predecessors-loss", sometimes=True)
-def test_a_log_that_has_been_cut_back_to_its_synced_length_can_be_synced(lab: Lab) -> None:
+def test_a_paused_writer_goes_on_only_in_a_file_that_has_kept_its_path(lab: Lab) -> None:
+    def move(path: Path) -> Path:
+        return path.rename(f"{path}.old")
+
+    def replace(draft: Path) -> None:
+        write_file(other := draft.with_name("other"), b"new")
+        other.rename(draft)
+
+    uses: dict[str, Callable[[Path], object]] = {
+        "read-and-top-moved": lambda draft: (read_file(draft), move(draft.parent.parent)),
+        "moved": move,
+        "removed": Path.unlink,
+        "replaced": replace,
+        "parent-moved": lambda draft: move(draft.parent),
+        "top-moved": lambda draft: move(draft.parent.parent),
+        "top-moved-and-read": lambda draft: read_file(move(draft.parent.parent) / "step/draft"),
+        "neighbour-moved": lambda draft: (read_file(draft), move(draft.parent.with_name("earlier"))),
+        "untouched": lambda _: None,
+    }
+    lab.up()
+    for name in uses:
+        for directory in "step", "earlier":
+            lab.path(0, f"{name}/{directory}").mkdir(parents=True)
+    files = {name: open_synced(lab.path(0, f"{name}/step/draft")) for name in uses}
+    writer = open_synced(finished := lab.path(0, "top-moved/finished"))
+    reader = os.open(finished, os.O_RDONLY)
+    os.close(writer)
+    pause_during(lab, lambda: [use(lab.path(1, f"{name}/step/draft")) for name, use in uses.items()])
+    go_on = [name for name, file in files.items() if attempt(os.write, file, b"late") == 4]
+    expect(go_on == ["neighbour-moved", "untouched"], f"the writers that go on are {go_on}")
+    expect((outcome := attempt(os.read, reader, 9)) == b"old", f"a finished file gives {outcome!r}")
+
+
+@pytest.mark.parametrize("restart", ["remount", "crash"])
+def test_a_log_that_another_has_written_still_only_appends_after_a_restart(lab: Lab, restart: str) -> None:
     lab.up()
     here, there = lab.paths("log")
-    os.write(log := os.open(here, APPENDING), b"first\n")
+    log = open_synced(here, APPENDING)
+    pause_during(lab, write_file, there, b"new", 0)
+    os.write(log, b"next")
     os.fsync(log)
-    os.write(log, b"lost\n")
-    lab.kill("mount-0")
-    os.ftruncate(requeued := os.open(there, APPENDING), 6)
-    os.write(requeued, b"next\n")
-    expect((outcome := attempt(os.fsync, requeued)) is None, f"the sync gives {outcome!r}")
+    if restart == "crash":
+        lab.crash("mount-0")
+    else:
+        lab.catena("remount", lab.path(0))
+    os.write(log, b"last")
+    os.fsync(log)
+    fcntl.fcntl(log, fcntl.F_SETFL, 0)
+    outcomes = [attempt(os.pwrite, log, b"late", 0), attempt(os.ftruncate, log, 1)]
+    expect((found := read_file(there)) == b"newnextlast", f"{outcomes} leave {found!r}")
+    write_file(here, b"own", 0)
+    expect((found := read_file(there)) == b"ownnextlast", f"a new descriptor leaves {found!r}")
+
+
+@pytest.mark.parametrize("fault", ["death", "crash", "pause"])
+def test_a_log_that_has_been_cut_back_to_its_synced_length_can_be_synced(lab: Lab, fault: str) -> None:
+    lab.up()
+    lengths = {"synced": 3, "shorter": 2, "longer": 4}
+    logs = [open_synced(lab.path(0, name), APPENDING) for name in lengths]
+    for log in logs:
+        os.write(log, b"lost")
+    if fault == "death":
+        lab.kill("mount-0")
+    elif fault == "crash":
+        lab.crash("mount-0")
+    else:
+        pause_during(lab, lambda: [lab.path(1, name).stat() for name in lengths])
+        in_thread(os.listdir, lab.path(0)).result()
+    for name, length in lengths.items():
+        os.ftruncate(requeued := os.open(lab.path(1 if fault == "death" else 0, name), APPENDING), length)
+        os.write(requeued, b"next")
+        outcome, found = attempt(os.fsync, requeued), read_file(lab.path(1, name))
+        is_whole = outcome is None and found == b"oldlost"[:length] + b"next"
+        # The host may have saved the line by itself, so the longer log need not fail.
+        is_reported = name == "longer" and isinstance(outcome, OSError)
+        expect(is_whole or is_reported, f"the sync of the {name} log gives {outcome!r} for {found!r}")
 
 
 def test_a_suspended_job_does_not_append_to_the_file_that_another_has_rewritten(lab: Lab) -> None:

@@ -411,8 +411,8 @@ impl Core {
         if changes.size.is_some() {
             state.following.resized = state.following.resized.max(info.serial);
         }
-        if changes.size == Some(0) && !changes.only_grow {
-            state.errors.record_emptied(errors.get().unwrap_or(&errors_at_start));
+        if let Some(size) = changes.size.filter(|_| !changes.only_grow) {
+            state.errors.record_truncate(size, errors.get().unwrap_or(&errors_at_start));
             state.save();
         }
         if !is_complete {

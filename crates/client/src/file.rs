@@ -333,6 +333,7 @@ impl State {
             self.streams = Default::default();
             (self.stores.is_mapped, self.stores.has_stored) = (false, false);
             self.stores.mapper.record_last_close();
+            self.lapses.record_last_close();
         }
     }
 }

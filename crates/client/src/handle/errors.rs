@@ -6,7 +6,7 @@
 //! - Dropped writes also leave an *unreported error* on the inode, because the writer may have exited or may never
 //!   check. Every call whose success implies that the file is intact (sync, close, rename and link) fails with this
 //!   error, through any handle. A sync clears it by reporting it. So does emptying or [rewriting](crate::rewrites) the file,
-//!   on any host, which makes it irrelevant. A close cannot clear it: the kernel also closes descriptors at `exec` and at exit, where the
+//!   on any host, which makes it irrelevant, and so does cutting off a log's lost appends on this host. A close cannot clear it: the kernel also closes descriptors at `exec` and at exit, where the
 //!   result reaches nobody.
 //!
 //! A job cannot open its log again, so there is one exception. After a *passing* failure, which is a lost lease or the loss of
@@ -34,6 +34,15 @@ pub(crate) struct FileErrors {
     /// What `unreported` stands for.
     has_lost_only_appends: bool,
     is_latest_passing: bool,
+    tails: TailStarts,
+}
+
+/// Offsets before which none of a log's appends began. It is part of the [recovery records](crate::recovery), so its fields cannot
+/// change. The default is safe for any file.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TailStarts {
+    at_risk: u64,
+    lost: u64,
 }
 
 /// What makes a file's errors, and its unsynced writes, those of a log. It is part of the [recovery records](crate::recovery), so
@@ -67,7 +76,17 @@ impl FileErrors {
             at_risk: log.may_lose_only_appends.then_some(Unsynced::Appends),
             has_lost_only_appends: log.has_lost_only_appends,
             is_latest_passing: log.is_latest_passing,
+            tails: TailStarts::default(),
         }
+    }
+
+    pub fn tail_starts(&self) -> TailStarts {
+        self.tails
+    }
+
+    /// Adopts a predecessor's record.
+    pub fn restore_tail_starts(&mut self, tails: TailStarts) {
+        self.tails = tails;
     }
 
     pub fn log_facts(&self) -> LogFacts {
@@ -80,11 +99,18 @@ impl FileErrors {
 
     /// Call before such a write can be dropped. A loss that nothing has announced counts as one of any write.
     pub fn record_at_risk(&mut self, unsynced: Unsynced) {
+        self.record_at_risk_from(unsynced, 0);
+    }
+
+    /// As [`Self::record_at_risk`], for a write that does not begin before `offset`.
+    pub fn record_at_risk_from(&mut self, unsynced: Unsynced, offset: u64) {
+        let start = if self.at_risk.is_some() { self.tails.at_risk.min(offset) } else { offset };
+        self.tails.at_risk = if unsynced == Unsynced::Appends { start } else { 0 };
         self.at_risk = self.at_risk.max(Some(unsynced));
     }
 
     pub fn record_nothing_at_risk(&mut self) {
-        self.at_risk = None;
+        (self.at_risk, self.tails.at_risk) = (None, 0);
     }
 
     pub fn dropped_at(&self) -> Option<Moment> {
@@ -127,6 +153,8 @@ impl FileErrors {
         self.lost_after = (serial > Serial::default()).then(|| serial.max(earlier.unwrap_or(serial)));
         let are_appends = self.at_risk == Some(Unsynced::Appends);
         self.has_lost_only_appends = are_appends && (self.has_lost_only_appends || self.unreported.is_none());
+        self.tails.lost =
+            self.tails.at_risk.min(if self.has_unreported() { self.tails.lost } else { u64::MAX });
         self.is_latest_passing |= self.has_lost_only_appends;
         self.unreported.clone_from(&self.latest);
         self.dropped_at = Some(Moment::now());
@@ -181,9 +209,9 @@ impl FileErrors {
         }
     }
 
-    /// The file has been truncated to zero by a call that began at `earlier`. Writes dropped since then still count.
-    pub fn record_emptied(&mut self, earlier: &ErrorCounts) {
-        if !self.has_failed_since(earlier) {
+    /// The file has been truncated to `size` by a call that began at `earlier`. Writes dropped since then still count.
+    pub fn record_truncate(&mut self, size: u64, earlier: &ErrorCounts) {
+        if size <= self.tails.lost && !self.has_failed_since(earlier) {
             self.unreported = None;
         }
     }
@@ -192,6 +220,34 @@ impl FileErrors {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_truncate_ends_the_error_only_if_it_cuts_off_every_lost_write() {
+        use Unsynced::{Appends, Writes};
+        type Loss = &'static [(Unsynced, u64)];
+        let cases: [(&[Loss], u64); 7] = [
+            (&[&[(Appends, 10), (Appends, 20)]], 10),
+            (&[&[(Appends, 20)], &[(Appends, 10)], &[(Appends, 30)]], 10),
+            (&[&[(Writes, 10)]], 0),
+            (&[&[(Appends, 10), (Writes, 20), (Appends, 30)]], 0),
+            (&[&[(Writes, 10)], &[(Appends, 20)]], 0),
+            (&[&[(Appends, 10)], &[(Writes, 20)]], 0),
+            (&[&[(Appends, 10)], &[]], 0),
+        ];
+        for (losses, intact_bytes) in cases {
+            let mut errors = FileErrors::default();
+            for &writes in losses {
+                writes.iter().for_each(|&(write, offset)| errors.record_at_risk_from(write, offset));
+                errors.lose();
+                errors.record_dropped_writes(Serial(1));
+                errors.record_nothing_at_risk();
+            }
+            for (size, remains) in [(intact_bytes + 1, true), (intact_bytes, false)] {
+                errors.record_truncate(size, &errors.counts());
+                assert_eq!(errors.has_unreported(), remains, "{losses:?} cut to {size}");
+            }
+        }
+    }
 
     #[test]
     fn only_a_file_that_has_lost_nothing_but_announced_appends_is_a_log() {

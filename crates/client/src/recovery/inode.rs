@@ -11,19 +11,20 @@ use catena_recovery::RecoveryTable;
 use catena_wire::meta::Unsynced;
 
 use super::records::{
-    Saved, SavedError, SavedFile, SavedLock, SavedLog, SavedMapping, SavedSharer, SavedWriteBacks,
-    warn_if_unsaved,
+    Saved, SavedError, SavedFile, SavedLock, SavedLog, SavedMapping, SavedSharer, SavedTails,
+    SavedWriteBacks, warn_if_unsaved,
 };
-use crate::handle::errors::{ErrorCounts, FileErrors, LogFacts};
+use crate::handle::errors::{ErrorCounts, FileErrors, LogFacts, TailStarts};
 use crate::handle::locks::Holder;
 use crate::inode::State;
 use crate::{Error, LockFamily, Result};
 
 /// One inode's records. Most inodes have none.
 pub(crate) struct InodeRecords {
-    table: RecoveryTable,
+    pub table: RecoveryTable,
     file: Option<Box<Saved<SavedFile>>>,
     log: Option<Box<Saved<SavedLog>>>,
+    tails: Option<Box<Saved<SavedTails>>>,
     locks: HashMap<SavedLock, Saved<SavedLock>>,
     sharers: HashMap<Holder, Saved<SavedSharer>>,
     pub mapping: Option<Box<Saved<SavedMapping>>>,
@@ -36,6 +37,7 @@ impl InodeRecords {
             table,
             file: None,
             log: None,
+            tails: None,
             locks: HashMap::default(),
             sharers: HashMap::default(),
             mapping: None,
@@ -52,6 +54,7 @@ impl InodeRecords {
         let saved = self.file.as_ref().map(|file| (file.error_counts, file.unreported_error.is_some()));
         saved.unwrap_or_default() == (errors.counts(), errors.has_unreported())
             && self.log.as_ref().map(|log| log.facts).unwrap_or_default() == errors.log_facts()
+            && self.tails.as_ref().map(|tails| tails.starts).unwrap_or_default() == errors.tail_starts()
     }
 }
 
@@ -68,12 +71,12 @@ fn holder(is_flock: bool, owner: u64) -> Holder {
 impl State {
     /// Call before buffering a write, and keep the state locked until the write is buffered.
     pub fn mark_unsynced(&mut self) -> Result<()> {
-        self.mark_unsynced_as(Unsynced::Writes)
+        self.mark_unsynced_as(Unsynced::Writes, 0)
     }
 
-    /// As [`Self::mark_unsynced`], for a write that may be an append.
-    pub fn mark_unsynced_as(&mut self, unsynced: Unsynced) -> Result<()> {
-        self.errors.record_at_risk(unsynced);
+    /// As [`Self::mark_unsynced`], for a write at `offset` that may be an append.
+    pub fn mark_unsynced_as(&mut self, unsynced: Unsynced, offset: u64) -> Result<()> {
+        self.errors.record_at_risk_from(unsynced, offset);
         self.save_file(true)
     }
 
@@ -181,8 +184,9 @@ impl State {
             error_counts: file.error_counts,
             facts: errors.log_facts(),
         };
+        let tails = SavedTails { log: log.clone(), starts: errors.tail_starts() };
         // A crash from here on leaves at worst a log that is taken for any other file.
-        records.log = None;
+        (records.log, records.tails) = (None, None);
         match &mut records.file {
             _ if !has_unsynced_writes && file.error_counts == ErrorCounts::default() => records.file = None,
             Some(saved) => saved.update(|old| *old = file)?,
@@ -191,11 +195,19 @@ impl State {
         if log.facts != LogFacts::default() {
             records.log = Some(Box::new(Saved::insert(&records.table, log)?));
         }
+        if tails.starts != TailStarts::default() {
+            records.tails = Some(Box::new(Saved::insert(&records.table, tails)?));
+        }
         Ok(())
     }
 
     /// Adopts a predecessor's record. A mark becomes the error for dropped writes.
-    pub(super) fn restore_file(&mut self, saved: Saved<SavedFile>, log: Option<Saved<SavedLog>>) {
+    pub(super) fn restore_file(
+        &mut self,
+        saved: Saved<SavedFile>,
+        log: Option<Saved<SavedLog>>,
+        tails: Option<Saved<SavedTails>>,
+    ) {
         let log = log.filter(|it| {
             (it.has_unsynced_writes, it.error_counts) == (saved.has_unsynced_writes, saved.error_counts)
         });
@@ -203,6 +215,9 @@ impl State {
         let errors =
             [&saved.latest_error, &saved.unreported_error].map(|error| error.as_ref().map(Error::from));
         self.errors = FileErrors::from_parts(saved.error_counts, errors, facts);
+        let tails = tails.filter(|tails| log.as_deref() == Some(&tails.log));
+        tails.iter().for_each(|tails| self.errors.restore_tail_starts(tails.starts));
+        self.records.tails = tails.map(Box::new);
         if saved.has_unsynced_writes {
             let error = Error::io("the mount's process died before these writes were durable");
             tracing::warn!(inode = %self.id, "unsynced writes are lost: {error}");

@@ -17,6 +17,8 @@
 //! | [`SavedKnownLoss`] | Has that handle report the dropped writes that other handles have reported since. |
 //! | [`SavedFile`] | Keeps the file's errors, and reports its unsynced writes as dropped. |
 //! | [`SavedLog`] | Lets a log go on if those are only appends. |
+//! | [`SavedTails`] | Ends that log's error if those appends are cut off. |
+//! | [`SavedOvertaken`] | Goes on refusing all but appends through those handles. |
 //! | [`SavedWriteBacks`] | Tells meta that the file's unsynced writes, which may be stores, have been dropped. |
 //! | [`SavedMapping`] | Reports the file's dropped stores at its users' unlocks. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
@@ -107,9 +109,11 @@ impl Core {
         Saved::inherit(&self.recovery)?.into_iter().for_each(|limit| self.handles.restore_limit(limit));
         let logs = Saved::<SavedLog>::inherit(&self.recovery)?.into_iter();
         let mut logs = BTreeMap::from_iter(logs.map(|log| (log.inode, log)));
+        let tails = Saved::<SavedTails>::inherit(&self.recovery)?.into_iter();
+        let mut tails = BTreeMap::from_iter(tails.map(|tails| (tails.log.inode, tails)));
         for saved in Saved::<SavedFile>::inherit(&self.recovery)? {
-            let log = logs.remove(&saved.inode);
-            self.restored_inode(saved.inode)?.state.lock().restore_file(saved, log);
+            let (log, tails) = (logs.remove(&saved.inode), tails.remove(&saved.inode));
+            self.restored_inode(saved.inode)?.state.lock().restore_file(saved, log, tails);
         }
         for saved in Saved::inherit(&self.recovery)? {
             self.restore_handle(saved)?;
@@ -121,6 +125,11 @@ impl Core {
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_executor(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_build(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.handles.restore_open(saved));
+        for saved in Saved::<SavedOvertaken>::inherit(&self.recovery)? {
+            if let Some(inode) = self.inodes.get(saved.inode) {
+                inode.state.lock().lapses.restore(saved);
+            }
+        }
         self.restore_locks()?;
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.restore_mapping(saved));
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.restore_write_backs(saved));

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::execution::Build;
-use crate::handle::errors::{ErrorCounts, LogFacts};
+use crate::handle::errors::{ErrorCounts, LogFacts, TailStarts};
 use crate::{Error, Result};
 
 /// The sessions on one volume that may have the mount's holds and locks.
@@ -111,6 +111,20 @@ pub(crate) struct SavedLog {
     pub facts: LogFacts,
 }
 
+/// Adds to a [`SavedLog`], and counts only together with it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedTails {
+    pub log: SavedLog,
+    pub starts: TailStarts,
+}
+
+/// The file's handles up to this one [may only append](crate::lapses), because another client has written it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedOvertaken {
+    pub inode: InodeId,
+    pub handle: u64,
+}
+
 /// One fact about one lock holder. A file may have more locks than would fit in a single record.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SavedLock {
@@ -206,6 +220,14 @@ impl Value for SavedFile {
 
 impl Value for SavedLog {
     const KIND: Kind = Kind(66);
+}
+
+impl Value for SavedTails {
+    const KIND: Kind = Kind(172);
+}
+
+impl Value for SavedOvertaken {
+    const KIND: Kind = Kind(171);
 }
 
 impl Value for SavedLock {
@@ -399,10 +421,17 @@ mod tests {
         errors.lose();
         let log =
             SavedLog { inode, has_unsynced_writes: true, error_counts: counts, facts: errors.log_facts() };
-        check(log, Kind(66), &[0, 9, 1, 3, 2, 1, 0, 0, 1]);
+        check(log.clone(), Kind(66), &[0, 9, 1, 3, 2, 1, 0, 0, 1]);
+        errors.record_at_risk_from(catena_wire::meta::Unsynced::Appends, 7);
+        check(
+            SavedTails { log, starts: errors.tail_starts() },
+            Kind(172),
+            &[0, 9, 1, 3, 2, 1, 0, 0, 1, 7, 0],
+        );
         check(SavedSharer { inode, is_flock: true, owner: 6 }, Kind(75), &[0, 9, 1, 6]);
         check(SavedLostLock { handle: 7, was_exclusive: true }, Kind(76), &[0, 7, 1]);
         check(SavedOpen { handle: 7, request: 8 }, Kind(77), &[0, 7, 8]);
+        check(SavedOvertaken { inode, handle: 7 }, Kind(171), &[0, 9, 7]);
         check(SavedWriteBacks(inode), Kind(93), &[0, 9]);
         check(SavedMapping { inode, users: vec![7, 8] }, Kind(85), &[0, 9, 2, 7, 8]);
         let addresses = vec![([10, 0, 0, 1], 80).into()];

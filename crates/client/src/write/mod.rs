@@ -594,7 +594,7 @@ impl Core {
             return Ok(None);
         }
         // The write cannot be refused any more, so the mount may reply to the kernel while the bytes are being buffered.
-        state.mark_unsynced_as(unsynced_by(false, is_append))?;
+        state.mark_unsynced_as(unsynced_by(false, is_append), range.start)?;
         state.owner.iter_mut().for_each(|owner| owner.last_write_bytes = range.end - range.start);
         let must_raise = write.position.offset().is_none() && state.following.handles > 0;
         let may_return = !write.must_commit && !must_raise && !state.must_announce(range.end);

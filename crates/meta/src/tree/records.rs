@@ -163,6 +163,8 @@ pub enum Flaw {
     Unreadable,
     /// Descriptors were closed after their last writes had been refused. These are the starts and ends of what is still missing.
     RefusedWrites(Vec<(u64, u64)>),
+    /// As `LostTail`, and none of those appends began before `start`.
+    LostTailFrom { dropped: Serial, start: u64 },
 }
 
 /// Where a file's dropped writes may be, and which losses have ended.

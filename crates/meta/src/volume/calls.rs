@@ -452,7 +452,7 @@ impl Volume {
             }
             Operation::CheckLosses { directory, files } => {
                 self.sync_to_publish(waiter, *directory)?;
-                return self.sync_below(waiter, &[*directory], files).map(|()| Reply::Done);
+                return self.sync_below(waiter, &[*directory], files).map(|_| Reply::Done);
             }
             &Operation::ReportRefusedWrite { inode, end, start, is_made_good, watched } => {
                 match is_made_good {

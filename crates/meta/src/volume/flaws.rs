@@ -23,16 +23,27 @@ impl Volume {
     pub(super) fn unreported_loss(&self, inode: InodeId) -> Unsynced {
         match self.sync_state(inode).dropped {
             None => Unsynced::Nothing,
-            Some(dropped) if self.flaw(inode) == Some(&Flaw::LostTail { dropped }) => Unsynced::Appends,
+            Some(_) if self.lost_tail_start(inode).is_some() => Unsynced::Appends,
             Some(_) => Unsynced::Writes,
         }
     }
 
-    /// Call before `dropped` becomes the file's latest loss.
-    pub(super) fn classify_loss(&mut self, inode: InodeId, lost: Unsynced, dropped: Serial) {
-        if matches!(self.flaw(inode), None | Some(Flaw::LostTail { .. })) {
+    /// If the file's unreported losses are all appends: an offset before which none of them began.
+    pub(super) fn lost_tail_start(&self, inode: InodeId) -> Option<u64> {
+        let (dropped, start) = match *self.flaw(inode)? {
+            Flaw::LostTail { dropped } => (dropped, 0),
+            Flaw::LostTailFrom { dropped, start } => (dropped, start),
+            Flaw::Unreadable | Flaw::RefusedWrites(_) => return None,
+        };
+        (self.sync_state(inode).dropped == Some(dropped)).then_some(start)
+    }
+
+    /// Call before `dropped` becomes the file's latest loss. No lost append began before `tail_start`.
+    pub(super) fn classify_loss(&mut self, inode: InodeId, lost: Unsynced, dropped: Serial, tail_start: u64) {
+        if matches!(self.flaw(inode), None | Some(Flaw::LostTail { .. } | Flaw::LostTailFrom { .. })) {
+            let start = self.lost_tail_start(inode).map_or(tail_start, |earlier| earlier.min(tail_start));
             let is_tail = lost.max(self.unreported_loss(inode)) == Unsynced::Appends;
-            self.set_flaw(inode, is_tail.then_some(Flaw::LostTail { dropped }));
+            self.set_flaw(inode, is_tail.then_some(Flaw::LostTailFrom { dropped, start }));
         }
     }
 

@@ -57,10 +57,16 @@ impl Tree {
 
 impl Volume {
     /// `moved` may include inodes that are no directories. The caller has errors of its own to report for the `failed` files.
-    pub(super) fn sync_below(&mut self, waiter: &Waiter, moved: &[InodeId], failed: &[InodeId]) -> Attempt {
+    /// Returns the [files of silent writers](Self::files_of_silent_writers) that are below, which the same walk finds.
+    pub(super) fn sync_below(
+        &mut self,
+        waiter: &Waiter,
+        moved: &[InodeId],
+        failed: &[InodeId],
+    ) -> Attempt<Vec<InodeId>> {
         let directories = Vec::from_iter(moved.iter().copied().filter(|&it| self.tree.is_directory(it)));
         if directories.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         for &directory in &directories {
             self.await_writers_below(waiter, directory)?;
@@ -127,7 +133,12 @@ impl Volume {
         owner.is_some_and(|owner| self.unsynced_of(file, owner) == Unsynced::Appends)
     }
 
-    fn report_losses_below(&mut self, waiter: &Waiter, moved: &[InodeId], failed: &[InodeId]) -> Attempt {
+    fn report_losses_below(
+        &mut self,
+        waiter: &Waiter,
+        moved: &[InodeId],
+        failed: &[InodeId],
+    ) -> Attempt<Vec<InodeId>> {
         let damaged =
             BTreeSet::from_iter(self.search_for_damage(waiter, moved)?.into_iter().take(MAX_LISTED));
         let logs =
@@ -135,10 +146,13 @@ impl Volume {
         let lost = self.files_with_dropped_writes().chain(self.files_that_end_short());
         let lost = lost.chain(self.files_with_lost_mappers());
         let wanted = BTreeSet::from_iter(lost.chain(logs).chain(damaged.iter().chain(failed).copied()));
-        let (sought, mut found) = self.search_below(waiter, moved, |_| wanted.clone())?;
-        if !wanted.is_subset(&sought) {
-            (_, found) = self.search_below(waiter, moved, |_| &wanted | &sought)?;
+        let silent = self.files_of_silent_writers();
+        let all = &wanted | &silent;
+        let (sought, mut found) = self.search_below(waiter, moved, |_| all.clone())?;
+        if !all.is_subset(&sought) {
+            (_, found) = self.search_below(waiter, moved, |_| &all | &sought)?;
         }
+        let silent_below = found.keys().map(|&(file, _)| file).filter(|file| silent.contains(file)).collect();
         found.retain(|(file, _), _| wanted.contains(file));
         let (mut is_refused, mut outcome) = (!damaged.is_empty(), Ok(()));
         for key @ &(file, _) in found.keys() {
@@ -153,7 +167,7 @@ impl Volume {
             self.forget_lost_loaders(file);
         }
         if !is_refused {
-            return Ok(());
+            return Ok(silent_below);
         } else if self.reported_losses.len() > MAX_REPORTS {
             self.reported_losses.clear();
         }

@@ -321,6 +321,7 @@ impl Volume {
         if let Some(copied) = &by.copied {
             self.check_unchanged(victim, copied)?;
         }
+        self.stop_silent_writers(client, &[], Some(victim.0))?;
         self.set_entry((parent, name), None);
         self.drop_link(victim.0);
         Ok(())
@@ -406,7 +407,9 @@ impl Volume {
         if let Some((other, _)) = other.filter(|_| how == RenameMode::Exchange) {
             self.sync_to_publish(waiter, other)?;
         }
-        self.sync_below(waiter, if how == RenameMode::Exchange { &inodes } else { &inodes[..1] }, &[])?;
+        let (moving, replaced) = inodes.split_at(if how == RenameMode::Exchange { inodes.len() } else { 1 });
+        let below = self.sync_below(waiter, moving, &[])?;
+        self.stop_silent_writers(waiter.client, &[moving, &below].concat(), replaced.first().copied())?;
 
         self.set_entry(from, other.filter(|_| how == RenameMode::Exchange));
         self.set_entry(to, Some(moved));
@@ -491,7 +494,6 @@ impl Volume {
     }
 
     fn moved_to(&mut self, inode: InodeId, path: Path) {
-        self.lapses.record_superseded(inode);
         let wall = self.now.wall;
         self.update(inode, |record| {
             record.changed = wall;
@@ -502,7 +504,6 @@ impl Volume {
     }
 
     pub(super) fn drop_link(&mut self, inode: InodeId) {
-        self.lapses.record_superseded(inode);
         let wall = self.now.wall;
         self.update(inode, |record| {
             record.links = if record.kind == Kind::Directory { 0 } else { record.links - 1 };

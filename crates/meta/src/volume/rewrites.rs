@@ -3,6 +3,8 @@
 //! Meta does not see writes, so a loss begins as the whole file. Its end is known if the writer had promised to stay within the
 //! size, had only range leases, or stored to a mapping. Otherwise the lost writes may lie anywhere past the size, until a truncate.
 //!
+//! An owner's lost appends all lie past the size that it had published. A truncate to that size ends such a loss, but renews nothing.
+//!
 //! A host also remembers the writes that it has dropped itself, and may report them late. Every grant says when the file was
 //! last *renewed*, by being emptied or wholly rewritten, and a loss from before then does not count.
 //!
@@ -34,6 +36,14 @@ impl Volume {
             None if only_overwrites => self.whole_file(inode),
             None => ANYWHERE,
         }
+    }
+
+    /// An offset before which none of the writer's unsynced appends began. Only an owner's are known to follow all the file's bytes.
+    pub(super) fn unsynced_tail_start(&self, inode: InodeId, writer: ClientId) -> u64 {
+        let Ok(file) = self.tree.file(inode) else { return 0 };
+        // If a proposal's chunk has not landed, that is a loss of its own.
+        let proposed = self.tree.proposals.get(&inode).map_or(0, |proposal| proposal.size);
+        if self.leases.owner(inode) == Some(writer) { file.record.size.max(proposed) } else { 0 }
     }
 
     /// Never empty, so that a loss there does not end by itself.
@@ -77,7 +87,9 @@ impl Volume {
     /// For a truncate. Even one that grows the file would have cut off the lost writes beyond `size`.
     pub(super) fn cut_loss(&mut self, inode: InodeId, size: u64) {
         let extent = self.loss_extent(inode);
-        if !extent.missing.is_empty() {
+        if self.lost_tail_start(inode).is_some_and(|start| size <= start) {
+            self.end_loss(inode);
+        } else if !extent.missing.is_empty() {
             let missing = without(&extent.missing, size..u64::MAX);
             self.shrink_loss(inode, LossExtent { missing, ..extent });
         }

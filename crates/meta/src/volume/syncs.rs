@@ -223,7 +223,9 @@ impl Volume {
     /// For a writer whose mode is about to end. Whatever it has not published by now is dropped.
     pub(super) fn record_writer_leaving(&mut self, inode: InodeId, client: ClientId, abandoned: bool) {
         if abandoned || self.has_range_lease(inode, client) {
-            self.record_dropped_in(inode, self.unsynced_of(inode, client), self.bytes_at_risk(inode, client));
+            let (bytes, tail_start) =
+                (self.bytes_at_risk(inode, client), self.unsynced_tail_start(inode, client));
+            self.record_dropped_in(inode, self.unsynced_of(inode, client), bytes, tail_start);
         }
         if abandoned {
             self.spoil_if_updating(inode, client);
@@ -256,12 +258,12 @@ impl Volume {
     }
 
     pub(super) fn record_dropped(&mut self, inode: InodeId, lost: Unsynced) {
-        self.record_dropped_in(inode, lost, ANYWHERE);
+        self.record_dropped_in(inode, lost, ANYWHERE, 0);
     }
 
-    fn record_dropped_in(&mut self, inode: InodeId, lost: Unsynced, bytes: Range<u64>) {
+    fn record_dropped_in(&mut self, inode: InodeId, lost: Unsynced, bytes: Range<u64>, tail_start: u64) {
         if lost > Unsynced::Nothing && self.tree.file(inode).is_ok() {
-            self.begin_loss(inode, lost, bytes);
+            self.begin_loss(inode, lost, bytes, tail_start);
             // An overwrite may have reached its chain, although no commit has brought its time.
             self.grow(inode, 0);
         }
@@ -278,15 +280,15 @@ impl Volume {
             _ if self.tree.file(inode).is_err() => {}
             Some(dropped) => self.extend_loss(inode, bytes, dropped),
             None => {
-                self.begin_loss(inode, Unsynced::Writes, bytes);
+                self.begin_loss(inode, Unsynced::Writes, bytes, 0);
                 self.tell_holders_of_loss(inode);
             }
         }
     }
 
-    fn begin_loss(&mut self, inode: InodeId, lost: Unsynced, bytes: Range<u64>) {
+    fn begin_loss(&mut self, inode: InodeId, lost: Unsynced, bytes: Range<u64>, tail_start: u64) {
         let serial = self.next_serial();
-        self.classify_loss(inode, lost, serial);
+        self.classify_loss(inode, lost, serial, tail_start);
         self.extend_loss(inode, bytes, serial);
         self.edit_sync_state(inode, |state| state.dropped = Some(serial));
     }

@@ -10,6 +10,7 @@ mod executions;
 mod follower_model;
 mod followers;
 mod frozen_chunks;
+mod lapses;
 mod late_changes;
 mod leases;
 mod lock_turns;

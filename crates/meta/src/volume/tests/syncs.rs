@@ -21,11 +21,11 @@ fn sync(inode: InodeId) -> Operation {
     }
 }
 
-fn has_dropped_writes(rig: &mut Rig, inode: InodeId) -> bool {
+pub(super) fn has_dropped_writes(rig: &mut Rig, inode: InodeId) -> bool {
     matches!(rig.call(B, sync(inode)).unwrap(), Reply::DroppedWrites(_))
 }
 
-fn expire(rig: &mut Rig, client: ClientId) {
+pub(super) fn expire(rig: &mut Rig, client: ClientId) {
     rig.peer(client).behaviour = Behaviour::Silent;
     rig.pass(LEASE_EXPIRES_AFTER + TICK);
 }
@@ -78,7 +78,7 @@ fn a_report_clears_only_the_loss_that_it_saw() {
     }
 }
 
-fn rig_that_stores_sync_states() -> Rig {
+pub(super) fn rig_that_stores_sync_states() -> Rig {
     let mut rig = Rig::new();
     rig.volume.raise_format_level(FormatLevel::NEWEST);
     rig
@@ -474,7 +474,7 @@ fn large_directory() -> (Rig, [InodeId; 3]) {
     (rig, [job, early, late])
 }
 
-fn rename(parent: InodeId, name: &str, new_parent: InodeId, new_name: &str) -> Operation {
+pub(super) fn rename(parent: InodeId, name: &str, new_parent: InodeId, new_name: &str) -> Operation {
     let (mode, requester) = (RenameMode::Replace, Requester::ROOT);
     Operation::Rename { parent, name: name.into(), new_parent, new_name: new_name.into(), mode, requester }
 }
