@@ -8,7 +8,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [A directory's rename does not report a log's second loss](directory-rename-misses-a-logs-second-loss.md) | lost data |
-| [A directory's rename skips the log of a writer that wakes meanwhile](directory-rename-skips-a-woken-writers-log.md) | lost data |
 | [A save whose last write got `EIO` unseen is published](failed-last-write-is-published.md) | lost data |
 | [Before Linux 6.18, the mount's own flush can lose a read into a mapping](flusher-drops-the-pages-of-a-read.md) | lost data |
 | [Restoring the chain table discards the kept copies of lost writes](table-restore-discards-kept-writes.md) | lost data |
@@ -180,6 +179,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A database that was open when the upgrade was finalised can lose commits](database-open-at-finalising-loses-commits.md) | lost data |
 | [A returning host undid another host's SQLite commits](descriptor-that-lost-a-lock-takes-more.md) | lost data |
 | [A directory's rename published an empty shard whose host had died in its `close`](directory-rename-skipped-a-proposal.md) | lost data |
+| [A directory's rename skips the log of a writer that wakes meanwhile](directory-rename-skips-a-woken-writers-log.md) | lost data |
 | [A drive that had changed places with another was given up](drive-that-changed-places-was-given-up.md) | lost data |
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
 | [An exit at the limit on threads lost writes in silence](exit-at-the-thread-limit-lost-writes.md) | lost data |

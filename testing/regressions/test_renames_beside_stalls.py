@@ -12,7 +12,6 @@ SILENT_AFTER_SECONDS = 2.4
 HEARD_AFTER_SECONDS = 0.5
 
 
-@known_issue("directory-rename-skips-a-woken-writers-log", sometimes=True)
 def test_a_directorys_rename_saves_the_log_of_a_writer_that_wakes_meanwhile(lab: Lab) -> None:
     lab.up(mounts=3)
     draft, final = lab.path(0, "draft"), lab.path(0, "final")

@@ -78,17 +78,22 @@ impl Volume {
         let call = (waiter.client, waiter.sequence, directory);
         let mut files =
             self.syncs_below.remove(&call).map_or_else(|| self.begin_syncs(waiter, directory), Ok)?;
-        let mut outcome = Ok(());
+        let (mut outcome, mut skipped) = (Ok(()), Vec::new());
         while outcome.is_ok()
             && let Some(&file) = files.last()
         {
-            outcome = self.sync_member(waiter, file).inspect(|()| _ = files.pop());
+            if self.is_only_reported(file) {
+                skipped.extend(files.pop());
+            } else {
+                outcome = self.sync_member(waiter, file).inspect(|()| _ = files.pop());
+            }
         }
-        self.syncs_below.insert(call, files);
+        // Their writers may be heard before the call ends, and then nothing would report them.
+        self.syncs_below.insert(call, [skipped, files].concat());
         outcome
     }
 
-    /// Asks all the writers below the directory at once. Returns the files that the call must wait for.
+    /// Asks all the writers below the directory at once. Returns the files that are not synced yet.
     fn begin_syncs(&mut self, waiter: &Waiter, directory: InodeId) -> Attempt<Vec<InodeId>> {
         let sessions = &self.sessions;
         self.syncs_below.retain(|(client, sequence, _), _| {
@@ -98,7 +103,7 @@ impl Volume {
         Ok(found
             .into_keys()
             .map(|(file, _)| file)
-            .filter(|&file| self.sync_member(waiter, file).is_err())
+            .filter(|&file| self.is_only_reported(file) || self.sync_member(waiter, file).is_err())
             .collect())
     }
 
@@ -118,10 +123,11 @@ impl Volume {
         written.chain(appended).chain(self.tree.proposals.keys().copied()).collect()
     }
 
+    fn is_only_reported(&self, file: InodeId) -> bool {
+        self.is_log_of_silent_writer(file) && !self.has_mappers(file)
+    }
+
     fn sync_member(&mut self, waiter: &Waiter, file: InodeId) -> Attempt {
-        if self.is_log_of_silent_writer(file) && !self.has_mappers(file) {
-            return Ok(());
-        }
         self.collect_stores(file, None)?;
         // A client does not know which of its files are below the directory, so the leader syncs as a client that has no writes.
         let leader = Waiter { client: ClientId(0), operation: Operation::Release, ..*waiter };

@@ -48,6 +48,30 @@ fn a_move_waits_for_a_silent_writer_and_stops_it_only_if_it_expires() {
     }
 }
 
+#[test]
+fn a_directorys_rename_syncs_the_log_of_a_writer_that_is_heard_while_it_waits() {
+    let (mut rig, job, _) = synced_draft();
+    let log = rig.info(C, create(job, "log", NewInode { wants_ownership: true, ..new_inode(Kind::File) }));
+    let (inode, epoch, unsynced) = (log.inode, mode(&log).epoch().unwrap(), Unsynced::Appends);
+    rig.call(C, Operation::ResumeWriting { inode, epoch, unsynced, is_overwrite: false }).unwrap();
+    let draft = rig.lookup(job, "draft").unwrap();
+    let epoch = rig.volume.tree.write_epochs[&draft].epoch;
+    rig.call(
+        A,
+        Operation::ResumeWriting { inode: draft, epoch, unsynced: Unsynced::Writes, is_overwrite: false },
+    )
+    .unwrap();
+    [A, C].into_iter().for_each(|client| rig.peer(client).behaviour = Behaviour::Silent);
+    rig.pass(Duration::from_secs(3));
+    let ticket = rig.send(B, rename(ROOT, "job", ROOT, "done"));
+    for client in [C, A] {
+        assert!(rig.wait(ticket, 10 * TICK).is_none());
+        rig.peer(client).behaviour = Behaviour::Cooperative;
+    }
+    rig.wait(ticket, 10 * TICK).unwrap().unwrap();
+    assert_eq!(rig.volume.leases.owner(inode), None, "the log has been neither synced nor reported");
+}
+
 /// The client makes the log `size` bytes long, buffers more, and dies.
 fn lose_tail(rig: &mut Rig, client: ClientId, inode: InodeId, size: u64, unsynced: Unsynced) {
     let ticket = rig.send(client, acquire(inode, Want::Own));
