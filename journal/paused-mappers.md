@@ -77,5 +77,5 @@ Timings are from a debug build on four busy cores, beside seven other builds and
 - A paused thread is woken as by a signal without a handler. Most calls restart, but `epoll_wait` and a few others give `EINTR`, as after a debugger's attach.
 - A system call that is under way still finishes. So a `read` into a mapping can [lose its bytes](bugs/read-into-a-mapping-loses-the-bytes.md) to a discard.
 - A process cannot be paused if a security module hides it, or if it is outside the mount's PID namespace. The users of an overlay above the mount are [found by their inode numbers](bugs/mapping-through-an-overlay-stays-stale.md).
-- If a mount's two processes, or two mounts, pause one process at once, the second uses `SIGSTOP`.
+- If a mount's two processes, or two mounts, pause one process at once, the second uses `SIGSTOP`. If several do, [the last sends `SIGCONT`](bugs/mapping-through-an-overlay-stays-stale.md).
 - Some process of the mount must run. See [the frozen mount](bugs/mapping-stays-stale-on-a-cut-off-host.md).

@@ -68,8 +68,10 @@ def behind_modified_pages(lab: Lab) -> Worker:
 
 
 def overwrite_behind_a_frozen_mount(lab: Lab) -> None:
+    """The write overtakes a store to each page before `LAST`. Only their loss may fail its sync."""
     lab.signal(signal.SIGSTOP, "mount-0")
-    overwrite(lab.path(1, "array"), NEW, LAST // 2 + 8)
+    if overwrite(array := lab.path(1, "array"), NEW, LAST // 2 + 8):
+        expect(set(read_file(array)[:LAST:PAGE]) != set(b"x"), "the sync fails, although no store is lost")
 
 
 def expect_to_go_on(worker: Worker) -> None:
@@ -345,6 +347,65 @@ def test_a_suspended_job_stays_suspended_through_two_pauses(lab: Lab, is_suspend
     expect(job.ask(seconds=2) is HUNG, "the suspended job runs")
     os.kill(job.pid, signal.SIGCONT)
     expect(job.answer() is None, "the job cannot be resumed")
+
+
+def stopped_by_two_mounts(lab: Lab, tracer: str) -> Worker:
+    """Its call would send an old page of the first mount, whose supervisor no longer repeats its stop.
+
+    That repeat comes every 50 ms, and would hide a resumption from a job that is short of a core.
+    """
+    hosts = [1, 0] if tracer == "a debugger" else [2, 1, 0]
+
+    def prepare() -> Callable[[], bytes]:
+        reading, writing = os.pipe()
+        files = {host: os.open(lab.path(host, f"array-{host}"), os.O_RDWR) for host in hosts}
+        for file in files.values():
+            Mapping(file, PAGE).store(100, b"x")
+        return lambda: os.read(reading, os.sendfile(writing, files[0], 0, len(OLD)))
+
+    def await_pause(mount: str) -> None:
+        wait_until(lambda: f"process {job.pid} is paused" in lab.log(mount), "the pause begins")
+        wait_until(lambda: is_paused(job.pid), "the job is paused")
+
+    skip_before_linux_6_16()
+    lab.up(mounts=len(hosts) + 1)
+    for host in hosts:
+        write_file(lab.path(len(hosts), f"array-{host}"), OLD.ljust(PAGE))
+    job = Worker(prepare)
+    if tracer == "a debugger":
+        debug(job.pid)
+    for host in hosts:
+        lab.signal(signal.SIGSTOP, f"mount-{host}")
+        await_pause(f"mount-{host}")
+    write_file(lab.path(len(hosts), "array-0"), NEW, 0)
+    assert job.ask(seconds=2) is HUNG
+    freeze(lab.supervisor("mount-0"))
+    return job
+
+
+@pytest.mark.parametrize("tracer", ["a debugger", "a third mount"])
+def test_a_mount_does_not_resume_a_process_that_another_has_stopped_too(lab: Lab, tracer: str) -> None:
+    def thaw(mount: str) -> None:
+        lab.signal(signal.SIGCONT, mount)
+        wait_until(lambda: "a pause of processes has ended" in lab.log(mount), "its pause ends")
+
+    job = stopped_by_two_mounts(lab, tracer)
+    if tracer == "a third mount":
+        thaw("mount-2")
+    thaw("mount-1")
+    found = job.answer(seconds=2)
+    expect(found is HUNG, f"after another host's synced write, sendfile gives {found!r}")
+    os.kill(lab.supervisor("mount-0"), signal.SIGCONT)
+    thaw("mount-0")
+    found = job.answer()
+    expect(found == NEW or isinstance(found, OSError), f"once the fault is over, sendfile gives {found!r}")
+
+
+@known_issue("mapping-through-an-overlay-stays-stale")
+def test_the_death_of_a_mount_does_not_resume_a_process_that_another_has_stopped_too(lab: Lab) -> None:
+    job = stopped_by_two_mounts(lab, "a debugger")
+    lab.kill("mount-1")
+    expect(job.answer() != OLD, "after another host's synced write, sendfile gives the old bytes")
 
 
 def test_a_paused_process_can_be_killed(lab: Lab) -> None:

@@ -19,13 +19,13 @@ from harness import (
     expect,
     in_process,
     libc,
-    overwrite,
     read_file,
     wait_until,
     write_file,
 )
 from harness.workers import Worker
 from test_hostile_clients import issue
+from test_paused_mappers import LAST, overwrite_behind_a_frozen_mount
 from test_running_programs import install, start
 
 OLD, NEW = b"old", b"new"
@@ -75,11 +75,10 @@ def test_a_frozen_serving_process_leaves_no_old_page_behind_many_modified_ones(l
         return mapping.try_load
 
     lab.up()
-    (here, there), last = lab.paths("array"), 2000 * PAGE
+    (here, there), last = lab.paths("array"), LAST
     write_file(there, OLD, last)
     mapper, middle = Worker(prepare), last // 2 + 8
-    lab.signal(signal.SIGSTOP, "mount-0")
-    overwrite(there, NEW, middle)
+    overwrite_behind_a_frozen_mount(lab)
     found = mapper.ask(middle, len(NEW), seconds=3)
     expect(found != bytes(len(NEW)), "a load gives the old bytes after another host's synced write")
 

@@ -6,7 +6,8 @@
 //! A process that cannot be traced gets `SIGSTOP`: it has a debugger, is in such an `execve`, or no thread can be started. The
 //! kernel then sends `SIGCONT` when a pipe of this process is closed. So neither kind of hold outlives this process.
 //!
-//! A process that somebody else has suspended, before the hold or during it, gets no `SIGCONT`.
+//! A process that somebody else has suspended, before the hold or during it, gets no `SIGCONT`. Nor does one that
+//! [another mount](super::stoppers) has stopped too, and still needs.
 
 use std::collections::{BTreeMap, HashSet};
 use std::io::{self, PipeReader, PipeWriter};
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::search::threads_of;
+use super::stoppers::Stoppers;
 use super::{POLL_INTERVAL, THREADS, WATCH_INTERVAL};
 use crate::fuse::caller::{is_own_thread, is_runnable, stat_fields};
 use crate::fuse::own_calls::this_thread;
@@ -62,6 +64,8 @@ struct Tracing {
 struct Resumer {
     process: u32,
     ends: (PipeReader, PipeWriter),
+    /// Follows `ends`, so that it is dropped after the signal.
+    stoppers: Stoppers,
     armed_at: Instant,
 }
 
@@ -98,27 +102,31 @@ impl Hold {
             return tracing.is_complete;
         }
         drop(tracing);
-        state.is_none_or(|state| state == 'T') || self.stop()
+        state.is_none() || self.stop()
     }
 
     /// This is repeated, since anyone may have sent `SIGCONT` meanwhile.
     fn stop(&self) -> bool {
         let (process, resumer) = (self.process, &mut *self.resumer.lock());
         if resumer.is_none() {
-            if threads_of(process).into_iter().any(is_suspended) {
+            let (stoppers, is_stopped) =
+                (Stoppers::of(process), || threads_of(process).into_iter().any(is_suspended));
+            // The last stopper may leave, and resume the process, just after the first look.
+            if is_stopped() && !stoppers.has_others() && is_stopped() {
                 return true;
             }
-            let Ok(armed) = Resumer::of(process) else { return false };
+            let Ok(armed) = Resumer::of(process, stoppers) else { return is_stopped() };
             tracing::warn!("process {process} cannot be traced, so it gets SIGSTOP, and later SIGCONT");
             *resumer = Some(armed);
         }
+        let may_be_resumed = resumer.as_ref().is_some_and(|it| it.stoppers.is_another_resuming());
         // A debugger would let the other threads run on until it had passed the signal on.
         // SAFETY: the call touches no memory.
         let signal =
             |&thread: &u32| unsafe { libc::syscall(libc::SYS_tgkill, process, thread, libc::SIGSTOP) } == 0;
         let signalled = Vec::from_iter(threads_of(process).into_iter().filter(signal));
         resumer.as_ref().is_some_and(|it| it.armed_at.elapsed() >= MAX_WAIT_FOR_STOP)
-            || !signalled.into_iter().any(is_runnable)
+            || !(may_be_resumed || signalled.into_iter().any(is_runnable))
     }
 }
 
@@ -239,11 +247,12 @@ fn awaits_suspension(process: u32) -> bool {
 }
 
 impl Resumer {
-    fn of(process: u32) -> io::Result<Self> {
-        let resumer = Self { process, ends: io::pipe()?, armed_at: Instant::now() };
+    fn of(process: u32, stoppers: Stoppers) -> io::Result<Self> {
+        let resumer = Self { process, ends: io::pipe()?, stoppers, armed_at: Instant::now() };
         let settings =
             [(libc::F_SETOWN, process as i32), (F_SETSIG, libc::SIGCONT), (libc::F_SETFL, libc::O_ASYNC)];
         settings.into_iter().try_for_each(|(command, value)| resumer.set(command, value))?;
+        resumer.stoppers.join();
         Ok(resumer)
     }
 
@@ -262,7 +271,7 @@ impl Resumer {
 impl Drop for Resumer {
     /// `SIGCONT` would discard a waiting `SIGSTOP`, whose sender's own `SIGCONT` will end both stops.
     fn drop(&mut self) {
-        if awaits_suspension(self.process) {
+        if !self.stoppers.leave() || awaits_suspension(self.process) {
             let _ = self.set(libc::F_SETFL, 0);
         }
     }

@@ -13,6 +13,7 @@ mod hold;
 mod late_sizes;
 mod overlays;
 mod search;
+mod stoppers;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
