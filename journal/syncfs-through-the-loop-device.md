@@ -27,7 +27,7 @@ An earlier note said that `SB_I_NO_DATA_INTEGRITY` kept the call from waiting fo
 | **Always: dirty it again before each save** | Chosen. The write path is untouched, and a save is exactly what `SYNCFS` does |
 
 The price is that the kernel's own flusher also writes the page, about every 35 s, and the mount cannot tell that from a `syncfs`.
-So all buffered writes are saved that often, as on a local disk, and the pages of files that are open for writing are dropped and must be read again.
+So all buffered writes are saved that often, as on a local disk, and so are the stores to mappings. At first that [dropped their pages](bugs/flusher-drops-the-pages-of-a-read.md).
 Each `syncfs` also causes two saves, because the kernel writes the device twice.
 
 Dirtying must be done exactly once in each write-back, even across a crash. `write_cache_pages` waits for a page that is both dirty and in write-back

@@ -1,16 +1,28 @@
 # Before Linux 6.18, the mount's own flush can lose a read into a mapping
 
-**Status:** open. **Kind:** lost data. **Area:** the kernel's cache.
+**Status:** partly fixed. **Kind:** lost data. **Area:** the kernel's cache.
 
-**How it showed.** By reading. A program fills a shared mapping with `O_DIRECT` reads for some minutes, and calls `msync` at the end. Some of the file may then have old bytes, with no error before Linux 6.16.
+**How it showed.** A program fills a shared mapping with `O_DIRECT` reads of another file system, and calls `msync` at the end. If the sync block is written during one read, that read's bytes are lost.
+On a lab, with an `fsync` of the loop device in place of the flusher, `msync` gave `EIO`. Before Linux 6.16 nothing reports the loss.
 
 **Found by.** A review of the design.
 
-**Cause.** The kernel's flusher writes the sync block about every 35 s. The mount takes that for `syncfs`, and drops the pages of every file that is open for writing. A drop loses the bytes of a read that has pinned those pages.
+**Cause.** The kernel's flusher writes the sync block about every 35 s. The mount takes that for `syncfs`, and saved stores by dropping the pages of every file that is open for writing. A drop loses the bytes of a read that has pinned those pages.
 
-**Fix.** None has been built. Save the stores through the mount's own descriptor (`write_back_pages` in `mount/src/adapter/own_files.rs`), which drops nothing. By reading, two things stand in its way:
+**Fix.** Such a save now calls `sync_file_range` on the mount's own descriptor of the file, which drops nothing (`write_back_for_sync` in `mount/src/workers.rs`).
+Before Linux 6.16 that call returns once the kernel has queued copies of the pages, so the save then waits for those. It does not wait for later copies, as a drop does: nothing holds the stores up, so those may never end.
 
-- Before Linux 6.16, `sync_file_range` returns once the kernel has queued copies of the pages. The save must then also wait for those, as a drop does.
-- If the mount point is covered, the mount opens its files through a private mount, which waits for any `syncfs` in progress. That is the very call that the save serves, so the save must then still drop.
+**Cost.** While a file that is open for writing has pages, each save reads `/proc/locks` and opens that file, which `inotify` reports. Beside a process that kept storing, `syncfs` took 0.05 to 0.34 s in place of 0.02 to 0.24 s, in six calls each on a busy machine.
+In return, such a file's pages need not be read again every 35 s.
 
-**Test.** None, because the loss has not been produced on a lab. It needs an older kernel than the tests run on, and minutes of reads.
+**Still open** where the mount drops the file's pages as before:
+
+- The mount point is covered, moved or detached. A private mount would wait for any `syncfs` in progress, which is waiting for this save.
+- The file has a lease (`F_SETLEASE`), which the open would break.
+- Before Linux 6.16, over 1,000 write-backs stay in flight for a second. The kernel may then be keeping the file's copies back, and only a drop stops the stores that fill its queue.
+  The first version waited for that without limit. On an emulated 6.12, beside a process that kept storing at random, one `syncfs` of six then took 28 s.
+
+From Linux 6.18 the flusher causes no save. A program's own `syncfs` or `sync` still drops the pages there, and [that loss is usually reported](read-into-a-mapping-loses-the-bytes.md).
+
+**Test.** `test_a_read_into_a_mapping_survives_the_flushers_write_of_the_block` in `testing/regressions/test_sync_block.py`. Its case of a covered mount point is expected to fail.
+`test_syncfs_saves_the_stores_to_a_file_that_is` there checks that both ways save the stores.

@@ -6,6 +6,7 @@ in an emulated machine: see testing/kernels.
 
 import contextlib
 import errno
+import fcntl
 import itertools
 import os
 import re
@@ -27,6 +28,7 @@ from harness import (
     expect,
     in_process,
     in_thread,
+    known_issue,
     libc,
     read_file,
     summary,
@@ -141,6 +143,59 @@ def test_each_sync_saves_the_writes_and_stores_since_the_last(lab: Lab, call: st
     expect(found == [b"123", b"3"], f"the files have {found}")
 
 
+def cover(lab: Lab) -> None:
+    lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0))
+
+
+def skip_without_shared_mappings() -> None:
+    if not HAS_SHARED_MAPPINGS:
+        pytest.skip("the kernel refuses shared mappings")
+
+
+@pytest.mark.parametrize(
+    "point", ["visible", pytest.param("covered", marks=known_issue("flusher-drops-the-pages-of-a-read"))]
+)
+def test_a_read_into_a_mapping_survives_the_flushers_write_of_the_block(lab: Lab, point: str) -> None:
+    """An `fsync` of the loop device stands for the flusher, and the second mount for a local disk."""
+    skip_without_shared_mappings()
+    up(lab)
+    write_file(lab.path(1, "source"), data := os.urandom(16 * PAGE))
+    source, target = os.open(lab.path(1, "source"), os.O_RDONLY), create(lab.path(0, "array"))
+    os.ftruncate(target, len(data))
+    array = Mapping(target, len(data))
+    array.load(0, len(data))
+    block = os.open(f"/dev/{device_of(lab.path(0)).resolve().name}", os.O_RDONLY)
+    if point == "covered":
+        cover(lab)
+    lab.do("pause", "mount-1")
+    read = in_thread(libc.pread, source, array.address, len(data), 0).settle()
+    os.fsync(block)
+    lab.do("resume", "mount-1")
+    assert read.result() == len(data)
+    expect((synced := attempt(array.sync)) is None, f"msync gives {synced}")
+    expect((found := read_file(lab.path(1, "array"))) == data, f"the file has {summary(found)}")
+
+
+@pytest.mark.parametrize("file", ["old", "leased", "covered"])
+def test_syncfs_saves_the_stores_to_a_file_that_is(lab: Lab, file: str) -> None:
+    """The mount cannot open the last two itself. The signal for a broken lease would end the test."""
+    skip_without_shared_mappings()
+    up(lab)
+    here, there = lab.paths("array")
+    write_file(there, bytes(MIB))
+    os.utime(there, (1, 1))
+    array = Mapping(descriptor := create(here), MIB)
+    if file == "leased":
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    elif file == "covered":
+        cover(lab)
+    for _ in range(2):
+        array.store(0, data := os.urandom(MIB))
+        expect((synced := attempt(syncfs, descriptor, seconds=60)) is None, f"syncfs gives {synced}")
+    lab.do("pause", "mount-0")
+    expect((found := in_thread(read_file, there).result()) == data, f"the file has {summary(found)}")
+
+
 def test_every_caller_is_told_of_writes_that_a_crash_drops_while_it_waits(lab: Lab) -> None:
     up(lab)
     writer, others = create(lab.path(0, "file")), [os.open(lab.path(0), os.O_RDONLY) for _ in range(6)]
@@ -177,7 +232,7 @@ def test_a_save_that_a_crash_cuts_short_is_answered_by_the_successor(lab: Lab) -
 def test_a_covered_mount_reports_a_loss(lab: Lab) -> None:
     up(lab)
     os.write(writer := create(lab.path(0, "file")), b"data")
-    lab.run("mount", "--no-canonicalize", "-t", "tmpfs", "cover", lab.path(0))
+    cover(lab)
     lab.crash("mount-0")
     outcomes = [attempt(syncfs, writer) for _ in range(2)]
     expect(all(isinstance(it, OSError) for it in outcomes), f"syncfs gives {outcomes}")

@@ -111,8 +111,13 @@ impl Client {
     /// Makes all of this client's writes and mapped stores durable. Fails for as long as a file has dropped writes that no sync of that
     /// file has reported.
     pub fn sync_all(&self) -> Result<()> {
+        self.sync_all_with(|_| false)
+    }
+
+    /// As [`Client::sync_all`], but drops no page of a file whose stores `write_back` has had [written back](Client::on_awaited_stores).
+    pub fn sync_all_with(&self, write_back: impl Fn(InodeId) -> bool + Sync) -> Result<()> {
         let core = &self.core;
-        core.drop_pages_of(|state| state.needs_drop_to_sync())?;
+        core.write_back_or_drop_pages(write_back)?;
         // As at a `close`, a handle vouches for its writes even after another host has recalled the lease.
         let writers = core.handles.all().into_iter().filter(|file| file.may_have_written.load(Relaxed));
         let written =

@@ -221,7 +221,8 @@ impl Syncs {
     /// saved everything or the tripwire has failed.
     fn save(&self) -> Option<rustix::io::Result<()>> {
         let (workers, _saving) = (self.workers.wait(), self.saving.lock());
-        let outcome = workers.adapter.sync_all();
+        // The kernel's flusher writes the block too, about every 35 s, and a drop would lose the bytes of a read into a mapping.
+        let outcome = workers.adapter.sync_all_with(|inode| workers.write_back_for_sync(inode));
         if workers.is_stopped() || self.device.has_ended() {
             return None;
         }

@@ -308,6 +308,13 @@ impl Workers {
         }
     }
 
+    /// Has the file's stores written back, for a sync of all files, and drops no page. Returns false if that cannot be done.
+    pub fn write_back_for_sync(&self, inode: InodeId) -> bool {
+        self.adapter.write_back_pages_for_sync(inode)
+            && (is_linux_at_least(KEEPS_PAGES_IN_WRITE_BACK)
+                || self.adapter.await_earlier_write_backs(inode, || _ = self.await_releases(inode)))
+    }
+
     /// Returns once the client has been told of every `RELEASE` of the file that the kernel has queued. It gives up during a
     /// handover, or if all threads are in use: nothing is then received until calls end that may be waiting for this.
     /// Returns false if it has given up.

@@ -17,13 +17,13 @@
 //! A lease can also be lost: it runs out, or meta revokes it. The pages are then *stale* until a drop in the background
 //! has finished. The cache must keep programs from them if that drop is [overdue](Client::take_overdue_pages).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use catena_os::thread;
+use catena_os::{Mutex, thread};
 use catena_types::{InodeId, Moment};
 use catena_wire::meta::{LeaseMode, Timestamp, Unsynced, Want};
 use rustix::io::Errno;
@@ -31,6 +31,7 @@ use rustix::io::Errno;
 use super::keeper::Keepers;
 use crate::client::Core;
 use crate::handle::table::OpenFile;
+use crate::handover::for_each_in_parallel;
 use crate::inode::{Guard, Inode, State};
 use crate::write::Truncates;
 use crate::{Client, Error, Handle, Result, interrupt};
@@ -346,6 +347,25 @@ impl State {
 }
 
 impl Core {
+    /// For a sync of all files. A drop that is under way has to be waited for in any case.
+    pub fn write_back_or_drop_pages(&self, write_back: impl Fn(InodeId) -> bool + Sync) -> Result<()> {
+        let writable = self.handles.all().into_iter().filter(|file| file.options.write);
+        let mut files = BTreeMap::from_iter(writable.map(|file| (file.inode.id, file.inode.clone())));
+        files.retain(|&id, inode| {
+            let state = inode.state.lock();
+            state.pages.may_exist && state.needs_drop_to_sync() && !self.inodes.invalidator.is_dropping(id)
+        });
+        let kept = Mutex::new(BTreeSet::new());
+        for_each_in_parallel(&Vec::from_iter(files.into_values()), |inode| {
+            if write_back(inode.id) {
+                kept.lock().insert(inode.id);
+            }
+            Ok(())
+        })?;
+        let kept = kept.into_inner();
+        self.drop_pages_of(|state| state.needs_drop_to_sync() && !kept.contains(&state.id))
+    }
+
     pub fn drop_pages_of(&self, is_wanted: impl Fn(&State) -> bool) -> Result<()> {
         let mut inodes = Vec::from_iter(self.handles.all().iter().map(|file| file.inode.clone()));
         inodes.retain(|inode| is_wanted(&inode.state.lock()));

@@ -376,8 +376,13 @@ impl Adapter {
 
     /// Serves `syncfs` and `sync`.
     pub fn sync_all(&self) -> Result<()> {
+        self.sync_all_with(|_| false)
+    }
+
+    /// See [`Client::sync_all_with`].
+    pub fn sync_all_with(&self, write_back: impl Fn(InodeId) -> bool + Sync) -> Result<()> {
         self.check_kept_pages(Check::All);
-        self.client.sync_all().errno()
+        self.client.sync_all_with(write_back).errno()
     }
 
     /// Call before any request is refused with `errno`. Returns the error to send.

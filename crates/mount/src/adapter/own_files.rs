@@ -21,7 +21,8 @@ use rustix::pipe::{SpliceFlags, splice};
 
 use super::{Adapter, encode};
 use crate::fuse::abi::{self, Attr, AttrOut, OpenOut, opcode};
-use crate::fuse::own_calls::{close_descriptors_except, open_by_handle};
+use crate::fuse::own_calls::{OpenRoot, close_descriptors_except, open_by_handle};
+use crate::fuse::own_mount::{open_root, open_root_at_mount_point};
 use crate::fuse::{Request, file_leases};
 use crate::kernel::kept_pages::Pipe;
 use crate::kernel::nodes::ROOT_NODE;
@@ -120,10 +121,17 @@ impl OwnFiles {
     pub fn close(&self, inode: InodeId, is_sync: bool) {
         let is_meant = |file: &mut OwnFile| file.inode == inode && !(is_sync && file.has_written_back);
         let closed = Vec::from_iter(self.idle.lock().extract_if(.., is_meant));
-        for OwnFile { wanted, done, .. } in closed {
-            drop(wanted);
-            self.wait(&done);
-        }
+        closed.into_iter().for_each(|file| self.close_file(file));
+    }
+
+    fn close_file(&self, OwnFile { wanted, done, .. }: OwnFile) {
+        drop(wanted);
+        self.wait(&done);
+    }
+
+    fn write_back(&self, file: OwnFile) -> Option<OwnFile> {
+        let _ = file.wanted.send(Job::WriteBack);
+        self.wait_at_most(usize::MAX, &file.done)?.ok().map(|_| file)
     }
 
     fn take_idle(&self, node: u64) -> Option<OwnFile> {
@@ -139,7 +147,7 @@ impl OwnFiles {
         }
     }
 
-    fn open(&self, inode: InodeId, node: u64) -> Option<OwnFile> {
+    fn open(&self, open_root: OpenRoot, inode: InodeId, node: u64) -> Option<OwnFile> {
         let (pipe, threads) = (Pipe::new().ok()?, self.threads.clone());
         let (writer, (starting, started)) = (pipe.writer.as_raw_fd(), sync_channel::<()>(0));
         let ((wanted, jobs), (finish, done)) = (channel::<Job>(), channel());
@@ -154,7 +162,7 @@ impl OwnFiles {
                 if may_have_lease {
                     return Err(Errno::WOULDBLOCK);
                 }
-                let file = open_by_handle(node, libc::O_RDONLY | libc::O_NONBLOCK)?;
+                let file = open_by_handle(open_root, node, libc::O_RDONLY | libc::O_NONBLOCK)?;
                 is_ours().then_some(()).ok_or(Errno::XDEV)?;
                 while let Ok(job) = jobs.recv_timeout(2 * MAX_IDLE) {
                     let _ = finish.send(job.run(file.as_fd(), writer));
@@ -187,12 +195,20 @@ impl Adapter {
     pub fn write_back_pages(&self, inode: InodeId) -> bool {
         let files = &self.own_files;
         let write_back = |node| {
-            let file = files.take_idle(node).or_else(|| files.open(inode, node))?;
-            let _ = file.wanted.send(Job::WriteBack);
+            let file = files.take_idle(node).or_else(|| files.open(open_root, inode, node))?;
             files
-                .wait_at_most(usize::MAX, &file.done)?
-                .ok()
-                .map(|_| files.leave_idle(OwnFile { has_written_back: true, pin: Pin::Likely, ..file }))
+                .write_back(file)
+                .map(|file| files.leave_idle(OwnFile { has_written_back: true, pin: Pin::Likely, ..file }))
+        };
+        self.files.nodes_with_pages(inode).into_iter().try_for_each(write_back).is_some()
+    }
+
+    /// As [`Self::write_back_pages`], while a `syncfs` may be waiting for this. A private mount would wait for that call in turn.
+    pub fn write_back_pages_for_sync(&self, inode: InodeId) -> bool {
+        let files = &self.own_files;
+        let write_back = |node| {
+            let file = files.open(open_root_at_mount_point, inode, node)?;
+            files.write_back(file).map(|file| files.close_file(file))
         };
         self.files.nodes_with_pages(inode).into_iter().try_for_each(write_back).is_some()
     }
@@ -212,7 +228,7 @@ impl Adapter {
             open_file.into_iter().for_each(|file| files.leave_idle(file));
             return None;
         }
-        let file = OwnFile { pin, ..open_file.or_else(|| files.open(inode, node))? };
+        let file = OwnFile { pin, ..open_file.or_else(|| files.open(open_root, inode, node))? };
         let _ = file.wanted.send(Job::Splice { offset, length: written.len() });
         let outcome = files.wait(&file.done);
         let is_kept = outcome == Some(Ok(written.len()))

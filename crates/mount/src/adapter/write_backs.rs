@@ -98,6 +98,11 @@ impl Adapter {
         }
     }
 
+    /// See [`crate::kernel::write_backs::WriteBacks::await_earlier`].
+    pub fn await_earlier_write_backs(&self, inode: InodeId, await_queue: impl Fn()) -> bool {
+        self.write_backs.await_earlier(&self.nodes.all(inode), await_queue)
+    }
+
     /// `None` if the kernel cannot be asked.
     pub(super) fn has_page(&self, node: u64, offset: u64) -> Option<bool> {
         self.retrievals.has_page(&self.device, node, offset, |it| self.own_files.wait(&it))

@@ -13,6 +13,9 @@ use super::own_mount::open_root;
 /// The type of FUSE's file handles, from `linux/exportfs.h`.
 const FILEID_INO64_GEN: u32 = 0x81;
 
+/// One of the [ways to reach the mount's root](super::own_mount).
+pub type OpenRoot = fn() -> Result<OwnedFd>;
+
 /// The threads that are in [`open_node`].
 static OPENING: Mutex<Vec<u32>> = Mutex::new(Vec::new());
 
@@ -27,7 +30,7 @@ pub fn open_node_with(node: u64, flags: i32) -> Result<OwnedFd> {
     close_descriptors_except(None)?;
     let thread = this_thread();
     OPENING.lock().push(thread);
-    let opened = open_by_handle(node, flags);
+    let opened = open_by_handle(open_root, node, flags);
     OPENING.lock().retain(|&other| other != thread);
     opened
 }
@@ -89,7 +92,7 @@ pub fn close_descriptors_except(kept: Option<RawFd>) -> Result<()> {
 }
 
 /// Call after [`close_descriptors_except`].
-pub fn open_by_handle(node: u64, flags: i32) -> Result<OwnedFd> {
+pub fn open_by_handle(open_root: OpenRoot, node: u64, flags: i32) -> Result<OwnedFd> {
     // SAFETY: only the working directory is unshared.
     unsafe { unshare_unsafe(UnshareFlags::FS) }?;
     fchdir(open_root()?)?;

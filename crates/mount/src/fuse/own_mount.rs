@@ -35,6 +35,11 @@ pub fn open_root() -> Result<OwnedFd> {
     mount.open_mount_point().map_or_else(|| mount.mount_privately(), Ok)
 }
 
+/// As [`open_root`], but fails rather than make a private mount. So it never waits for a `syncfs`.
+pub fn open_root_at_mount_point() -> Result<OwnedFd> {
+    SERVED.get().ok_or(Errno::NOTCONN)?.open_mount_point().ok_or(Errno::XDEV)
+}
+
 /// The device number of the mount that this process serves.
 pub fn number() -> Result<DeviceNumber> {
     SERVED.get().map(|mount| mount.number).ok_or(Errno::NOTCONN)
