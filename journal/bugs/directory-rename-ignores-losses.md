@@ -45,6 +45,7 @@ So a writer hears only of mappers that have written pages back, which costs such
 **Still open.** A writer is not told of a host that died before its first write-back had been registered. Nothing then tells that host from one that only loaded, and the attempt above failed healthy jobs.
 A host that only stores to its own mapping is not told by its `msync`, `fsync` or `close`. That was built, and the random fault test found each survivor's `msync` failing after another mapper's death, although that mapper had synced.
 Such a host can never end the loss by rewriting, and the kernel sends the same request for an `msync` of its own page as for an `fsync`. Its rename or link of the file does fail.
+Neither error can be limited to real losses. A host that has only loaded, or has synced, [sends the same requests](alternate-rows-passed-for-loads.md) as one that then stores and dies.
 
 **Test.** `test_a_directorys_rename_reports_another_hosts_dropped_stores`, `test_another_hosts_sync_or_rename_reports_dropped_stores` and `test_a_directorys_rename_fails_until_the_loss_below_it_is_cleared` in `testing/regressions/test_silent_hosts.py`.
 `testing/regressions/test_unsaved_stores.py` has those of mappings. `test_a_writers_sync_reports_a_dead_hosts_first_stores` and `test_a_mappers_sync_reports_a_dead_hosts_stores` there show what is open.

@@ -10,4 +10,7 @@
 
 **Fix.** Narrow padding no longer counts, unless the file has gaps. For the rest we kept the error. A restore could leave out only the files whose dead mapper had written a page back, but it would then put a dead rank's zeros over a good array again.
 
+No better rule exists. A host that reads a page of zeros and one that fills it [send the mount the same requests](alternate-rows-passed-for-loads.md), which a trace of both and the kernel's source show.
+Release 0.4.0 gave this reader no error only because it did not track mappers, and so hid the loss of the host that filled the page.
+
 **Test.** `test_a_dead_reader_of_a_padded_shard_leaves_snapshots_complete` in `testing/regressions/test_unsaved_stores.py`.

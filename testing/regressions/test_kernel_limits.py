@@ -3,8 +3,10 @@
 If one of these tests fails on a newer kernel, the limit may have gone.
 """
 
+import ctypes
 import fcntl
 import gzip
+import mmap
 import os
 import socket
 from pathlib import Path
@@ -16,6 +18,7 @@ from harness import (
     Lab,
     Mapping,
     attempt,
+    checked,
     eventually,
     expect,
     in_thread,
@@ -82,6 +85,22 @@ def test_the_kernel_ends_msync_of_a_read_only_descriptor_without_asking_the_moun
     outcome = attempt(lambda: Mapping(read_only, PAGE, writable=False).sync())
     assert not in_thread(lambda: Mapping(writable, PAGE, writable=False).sync()).has_ended(1)
     expect(outcome is None, f"on a paused mount, mmap and msync give {outcome!r}")
+
+
+def test_the_kernel_stores_to_a_loaded_page_without_asking_the_mount(lab: Lab) -> None:
+    """So a host that dies then has sent only what a reader sends. Not even `mprotect` sends a request."""
+    lab.up(mounts=1)
+    write_file(path := lab.path(0, "array"), b"old")
+    mapping = Mapping(os.open(path, os.O_RDWR), PAGE, writable=False)
+    assert mapping.load(0, 3) == b"old"
+
+    def store() -> bytes:
+        checked(libc.mprotect(ctypes.c_void_p(mapping.address), PAGE, mmap.PROT_READ | mmap.PROT_WRITE))
+        ctypes.memmove(mapping.address, b"new", 3)
+        return mapping.load(0, 3)
+
+    lab.do("pause", "mount-0")
+    expect((found := attempt(store)) == b"new", f"on a paused mount, a store and a load give {found!r}")
 
 
 def mount_ext4(lab: Lab) -> tuple[Path, Path]:
