@@ -3,7 +3,7 @@
 **Status:** partly fixed. **Kind:** lost data. **Area:** the kernel's cache.
 
 **How it showed.** A program fills a shared mapping with `O_DIRECT` reads of another file system, and calls `msync` at the end. If the sync block is written during one read, that read's bytes are lost.
-On a lab, with an `fsync` of the loop device in place of the flusher, `msync` gave `EIO`. Before Linux 6.16 nothing reports the loss.
+On a lab, with an `fsync` of the loop device in place of the flusher, `msync` gave `EIO`. On an emulated Linux 6.12 it succeeded, and the file had zeros.
 
 **Found by.** A review of the design.
 
@@ -13,6 +13,7 @@ On a lab, with an `fsync` of the loop device in place of the flusher, `msync` ga
 Before Linux 6.16 that call returns once the kernel has queued copies of the pages, so the save then waits for those. It does not wait for later copies, as a drop does: nothing holds the stores up, so those may never end.
 
 **Cost.** While a file that is open for writing has pages, each save reads `/proc/locks` and opens that file, which `inotify` reports. Beside a process that kept storing, `syncfs` took 0.05 to 0.34 s in place of 0.02 to 0.24 s, in six calls each on a busy machine.
+On the emulated 6.12, and beside a build, it took 0.9 to 4.1 s in place of 0.3 to 0.6 s.
 In return, such a file's pages need not be read again every 35 s.
 
 **Still open** where the mount drops the file's pages as before:
