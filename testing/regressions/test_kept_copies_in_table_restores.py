@@ -1,12 +1,14 @@
 """Only the operator's decision destroys the copy that is kept of a chain's lost writes."""
 
-from harness import Lab, attempt, eventually, expect, known_issue, read_file, summary, write_file
+from pathlib import Path
+
+from harness import Lab, attempt, eventually, expect, known_issue, read_file, summary, wait_until, write_file
 from harness.older_copies import OTHERS, bring_back_diverged, diverge, lose_for_a_while, restore_the_table
 from test_restores import back_up
 
 
-@known_issue("table-restore-discards-kept-writes")
-def test_lost_writes_can_be_merged_after_the_chain_table_has_been_restored(lab: Lab) -> None:
+def keep_writes_through_a_restore(lab: Lab) -> Path:
+    """Returns a file whose synced `new` is only on the drives that its chain has left."""
     lab.up()
     here, there = lab.paths("file")
     write_file(here, b"old")
@@ -15,6 +17,24 @@ def test_lost_writes_can_be_merged_after_the_chain_table_has_been_restored(lab: 
     diverge(lab, "file")
     bring_back_diverged(lab, "file", *OTHERS)
     restore_the_table(lab, lambda: None)
+    wait_until(lambda: lab.admin("quota", check=False).status == 0, "meta has found the new manager")
+    return there
+
+
+def test_a_restore_of_the_chain_table_keeps_the_copies_of_lost_writes(lab: Lab) -> None:
+    file = keep_writes_through_a_restore(lab)
+    expect(
+        eventually(lambda: "kept on" in lab.admin("lost-writes", check=False).stdout, 30), "no copy is kept"
+    )
+    wait_until(lambda: lab.admin("lost-writes", "--merge", check=False).status == 0, "the drives can join")
+    wait_until(lambda: set(OTHERS) & set(lab.members("file")), "a kept drive has rejoined")
+    lab.admin("accept", "--all")
+    expect((found := attempt(read_file, file)) == b"new", f"the synced write reads {summary(found)}")
+
+
+@known_issue("table-restore-discards-kept-writes")
+def test_lost_writes_can_be_merged_after_the_chain_table_has_been_restored(lab: Lab) -> None:
+    there = keep_writes_through_a_restore(lab)
 
     def is_merged() -> bool:
         lab.admin("lost-writes", "--merge", check=False)

@@ -12,6 +12,8 @@
 //! - A chain is not restored while the drives that have not reported could have taken it further. If the operator
 //!   gives those up, the chain is [rolled back](super::rollbacks).
 //! - A drive that knows nothing of a chain is no holder of it, whatever the chain's last known version says.
+//! - A copy that has been out of its chain since a rollback is kept until the operator decides. Drives are not told of
+//!   [absentees](super::absentees), so nothing says whether it has lost writes.
 //! - A joiner is never kept: nothing says how far it had come.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +25,9 @@ use catena_types::{
 };
 use catena_wire::manager::Drives;
 
-use super::record::{ChainRecord, Intent, Membership, Record, ServerId, ServerRecord, TargetRecord};
+use super::record::{
+    Absentee, AbsenteeStage, ChainRecord, Intent, Membership, Record, ServerId, ServerRecord, TargetRecord,
+};
 use super::rollbacks::Rollbacks;
 
 /// Recorded for a process that has had no grant, so that it registers as any restarted process does.
@@ -207,6 +211,9 @@ impl TableRebuild {
             // Such a backup lists every rollback that an earlier release has made.
             let is_marked = self.backup_level.allows(Feature::MarkedAnnouncements);
             let last = known.last_rollback().filter(|it| !(is_marked && it.is_only_announced()));
+            if let Some(rollback) = last {
+                self.keep_copies_from_before(rollback, chain);
+            }
             let mut rollbacks = self.rollbacks.remove(&chain.id).unwrap_or_default().rebuilt(last);
             let at = chain.version.next_rollback();
             if behind.contains(&chain.id) {
@@ -221,6 +228,30 @@ impl TableRebuild {
             }
         }
         records
+    }
+
+    /// A copy that ends where a holder's does has missed nothing, so it has left later.
+    fn keep_copies_from_before(&self, rollback: ChainVersion, chain: &mut ChainRecord) {
+        let newest_on = |report: &TargetReport| {
+            let inventory =
+                report.inventory.iter().flatten().find(|it| it.chain == chain.id && it.chunks > 0);
+            Some((report.id, inventory?.highest))
+        };
+        let copies = BTreeMap::from_iter(self.reports().filter_map(newest_on));
+        let held = Vec::from_iter(chain.holders().filter_map(|it| copies.get(&it.target)));
+        let joiner = self.chains[&chain.id].joiner.map(|it| it.member.target);
+        let is_older = |target: &&TargetId| {
+            copies.get(target).is_some_and(|newest| newest.chain < rollback && !held.contains(&newest))
+                && chain.holders().all(|it| it.target != **target)
+                && !chain.is_unreconciled(**target)
+                && joiner != Some(**target)
+        };
+        for target in Vec::from_iter(chain.former.iter().filter(is_older).copied()) {
+            // Where the chain resumed is unknown, so every version of the copy may be one that it lacks.
+            let (resumed_at, stage) = (Version::default(), AbsenteeStage::Diverged);
+            chain.absentees.push(Absentee { target, resumed_at, was_holder: true, stage });
+            chain.may_have_lost_writes = true;
+        }
     }
 
     /// Where a drive was, if its server has reported. The backup does not know a drive that was added later.
