@@ -1,6 +1,6 @@
 # A sync in a read-only container clears another user's record of lost writes
 
-**Status:** partly fixed. **Kind:** wrong answer. **Area:** security.
+**Status:** fixed. **Kind:** wrong answer. **Area:** security.
 
 **How it showed.** Root in a container, with no capability and a read-only bind mount, ran `sync` on a checkpoint that had lost writes. Its owner's rename then published it.
 
@@ -10,7 +10,9 @@
 
 **Fix.** Root needs the capabilities that a write would, unless it owns the file.
 
-**Still open.** The owner, or root with its capabilities, still clears the loss through a read-only bind mount. No request says which mount it came through, and `sync FILE` opens the file only for reading, so a writable descriptor cannot be required.
-The two cases send the mount the same `OPEN` and `FSYNC`, so no rule on requests can separate them. What is left is to read the caller's descriptors and mounts from `/proc`. We have not built that: a look that fails would have to keep the loss, and so break the documented cure.
+A sync through a read-only bind mount sends the same `OPEN` and `FSYNC` as `sync FILE`, which opens the file only for reading. So if there is a loss to clear, the mount finds the caller's descriptors for the file in `/proc`.
+The loss is cleared only if `statfs` shows that one of them is on a writable mount. The caller's `mountinfo` would not do, since it lacks a mount that is detached or outside the caller's root.
 
-**Test.** `test_root_without_capabilities_cannot_clear_another_users_loss` in `testing/regressions/test_short_saves.py`. `test_a_sync_through_a_read_only_bind_mount_clears_no_loss` there shows what is open.
+**Cost.** If the caller cannot be inspected, or has no descriptor for the file, a sync through a read-only descriptor keeps the loss, and the mount's log says so. A sync through a writable descriptor needs no inspection.
+
+**Test.** `test_root_without_capabilities_cannot_clear_another_users_loss` and `test_a_sync_through_a_read_only_bind_mount_clears_no_loss` in `testing/regressions/test_short_saves.py`.

@@ -57,20 +57,39 @@ def test_a_killed_processs_ring_write_does_not_land_over_its_successors(lab: Lab
     expect(found == b"next", f"the file has {found!r}")
 
 
-def kill_in_a_ring_write(lab: Lab, locked: str, is_registered: bool) -> bytes:
+@pytest.mark.parametrize("holder", ["a parent that unlocks", "a parent that closes", "a mapping"])
+def test_an_unlock_waits_for_a_killed_processs_write_to_a_registered_file(lab: Lab, holder: str) -> None:
+    found = kill_in_a_ring_write(lab, "lock file", is_registered=True, holder=holder)
+    expect(found == b"next", f"the file has {found!r}")
+
+
+def kill_in_a_ring_write(lab: Lab, locked: str, is_registered: bool, holder: str = "the job") -> bytes:
     """Returns what the file has once the killed process and its successor have both written it."""
     if not Ring.is_allowed():
         pytest.skip("io_uring is not allowed")
     lab.up()
     write_file(lab.path(1, "file"), bytes(2 * PAGE))
     is_writing, must_pause, is_cut_off, head = Event(), Event(), Event(), lab.members("file")[0]
+    locker = fcntl.flock if holder == "a mapping" else fcntl.lockf
 
-    def lock(host: int) -> None:
+    def lock(host: int) -> int:
+        locker(guard := opened(lab.path(host, locked)), fcntl.LOCK_EX)
+        return guard
+
+    def take_over() -> None:
+        if holder == "a parent that unlocks":
+            locker(parents, fcntl.LOCK_UN)
+        elif holder == "a parent that closes":
+            os.close(parents)
         if locked != "nothing":
-            fcntl.lockf(opened(lab.path(host, locked)), fcntl.LOCK_EX)
+            lock(1)
 
     def job() -> None:
-        lock(0)
+        if holder == "a mapping":
+            Mapping(guard := lock(0), PAGE, writable=False)
+            os.close(guard)
+        elif holder == "the job" and locked != "nothing":
+            lock(0)
         file, page = os.open(lab.path(0, "file"), os.O_WRONLY | os.O_DIRECT), mmap.mmap(-1, PAGE)
         page.write(b"late")
         ring, options = Ring(), Ring.REGISTERED_FILE * is_registered
@@ -90,6 +109,8 @@ def kill_in_a_ring_write(lab: Lab, locked: str, is_registered: bool) -> bytes:
 
     killed = in_process(job)
     assert is_writing.wait(60)
+    if holder.startswith("a parent"):
+        parents = lock(0)
     successor = os.open(lab.path(1, "file"), os.O_WRONLY)
     for _ in range(20):  # The file becomes shared, so each host writes to the chain by itself.
         os.pwrite(successor, b"1", PAGE)
@@ -102,7 +123,9 @@ def kill_in_a_ring_write(lab: Lab, locked: str, is_registered: bool) -> bytes:
     if not killed.has_ended(15):
         lab.do("heal", "mount-0")
         assert killed.has_ended(60)
-    lock(1)
+    if not (taking_over := in_thread(take_over)).has_ended(5):
+        lab.do("heal", "mount-0")
+    taking_over.result(60)
     os.pwrite(successor, b"next", 0)
     os.fsync(successor)
     lab.do("heal", "mount-0")

@@ -446,14 +446,31 @@ def test_root_without_capabilities_cannot_clear_another_users_loss(lab: Lab) -> 
     expect(attempt(os.rename, draft, beside(draft)) is None, "root with its capabilities clears nothing")
 
 
-@known_issue("read-only-bind-mount-clears-a-loss")
-def test_a_sync_through_a_read_only_bind_mount_clears_no_loss(lab: Lab) -> None:
+@pytest.mark.parametrize("host", [0, 1])
+@pytest.mark.parametrize("place", ["host", "container", "detached mount"])
+def test_a_sync_through_a_read_only_bind_mount_clears_no_loss(lab: Lab, place: str, host: int) -> None:
+    def sync_through(option: str) -> None:
+        """A detached mount is in no `mountinfo`."""
+        detach = 'umount -l "$2" &&' if place == "detached mount" else ""
+        script = f'mount --bind -o "$0" "$1" "$2" && cd "$2" && {detach} exec sync draft'
+        container = [] if place == "host" else ["unshare", "--mount", "--pid", "--fork", "--mount-proc"]
+        (view := lab.scratch / option).mkdir()
+        synced = lab.run(*container, "sh", "-c", script, option, draft.parent, view, check=False)
+        assert "error syncing" in synced.stderr, synced
+
+    def lose_a_write() -> bool:
+        """A write is saved after five seconds, which a crash on a busy machine can take."""
+        crashed_mount(lab, [lab.path(0, "draft")])
+        return read_file(lab.path(1, "draft")) == b"synced"
+
     lab.up()
-    crashed_mount(lab, [lab.path(0, "draft")])
-    (view := lab.scratch / "view").mkdir()
-    lab.run("mount", "--bind", "-o", "ro", lab.path(1), view)
-    lab.run("sync", view / "draft", check=False)
-    expect(is_eio(attempt(os.rename, lab.path(1, "draft"), lab.path(1, "final"))), "the file is published")
+    wait_until(lose_a_write, "a write is lost")
+    draft = lab.path(host, "draft")
+    sync_through("ro")
+    expect(is_eio(attempt(os.rename, draft, beside(draft))), "the file is published")
+    expect("through a read-only mount" in lab.log(f"mount-{host}"), "the log does not say why the loss stays")
+    sync_through("rw")
+    expect(attempt(os.rename, draft, beside(draft)) is None, "a sync through a writable mount clears nothing")
 
 
 def test_a_host_whose_stores_were_refused_reads_another_hosts_new_save(lab: Lab) -> None:

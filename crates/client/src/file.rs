@@ -142,19 +142,22 @@ impl Client {
     /// write while the handle was open, or if any client has dropped one and no sync had reported that when the handle was opened.
     /// Another client's loss fails one sync of each handle.
     pub fn fsync(&self, handle: Handle) -> Result<()> {
-        self.sync_file(handle, true, true)
+        self.sync_file(handle, true, |_| true)
     }
 
     /// As [`Client::fsync`], for a user. A loss stays on the file unless the handle can write or `may_write` says that the
-    /// user could, since a reader's sync would otherwise hide it from the writer's rename.
+    /// user could, since a reader's sync would otherwise hide it from the writer's rename. `may_write` is asked only if there is a loss.
     pub fn fsync_as(&self, handle: Handle, may_write: impl FnOnce() -> bool) -> Result<()> {
-        self.sync_file(handle, true, self.core.handles.get(handle)?.options.write || may_write())
+        let is_writable = self.core.handles.get(handle)?.options.write;
+        self.sync_file(handle, true, |at_stake| {
+            is_writable || at_stake.is_some_and(|state| Guard::unlocked(state, may_write))
+        })
     }
 
     /// As [`Client::fsync`], but the next sync reports the same loss.
     pub fn fsync_and_keep_loss(&self, handle: Handle) -> Result<()> {
         let known_loss = self.known_loss(handle)?;
-        self.sync_file(handle, true, false).and(self.set_known_loss(handle, known_loss))
+        self.sync_file(handle, true, |_| false).and(self.set_known_loss(handle, known_loss))
     }
 
     /// Call once the failure of the handle's sync has reached the program. Until then a successor reports the same loss,
@@ -176,10 +179,16 @@ impl Client {
 
     /// Ends a write that must be durable when it returns. As [`Client::fsync`], but for this client's writes only.
     pub fn sync_own_writes(&self, handle: Handle) -> Result<()> {
-        self.sync_file(handle, false, true).map_err(Error::after_partial_change)
+        self.sync_file(handle, false, |_| true).map_err(Error::after_partial_change)
     }
 
-    fn sync_file(&self, handle: Handle, covers_others: bool, clears_loss: bool) -> Result<()> {
+    /// `clears_loss` is given the file's state if there is a loss, and may unlock it.
+    fn sync_file(
+        &self,
+        handle: Handle,
+        covers_others: bool,
+        clears_loss: impl FnOnce(Option<&mut Guard<'_>>) -> bool,
+    ) -> Result<()> {
         let file = self.core.handles.get(handle)?;
         let (inode, state) = (&file.inode, &mut file.lock_in_valid_session()?);
         self.core.committing(inode, state, Core::sync_and_tell_meta)?;
@@ -194,6 +203,8 @@ impl Client {
         } else {
             Ok(None)
         };
+        let has_loss = matches!(dropped, Ok(Some(_))) || state.errors.has_unreported();
+        let clears_loss = clears_loss(has_loss.then_some(&mut *state));
         let outcome = file.check_safe(state);
         // A caller that is being killed will not see the error.
         if clears_loss && interrupt::check().is_ok() {
@@ -248,6 +259,11 @@ impl Client {
 
     /// For the last close. The handle is gone whatever the outcome.
     pub fn release(&self, handle: Handle) -> Result<()> {
+        self.release_as(handle, || ())
+    }
+
+    /// As [`Client::release`]. If the handle has locks, they stay until `before_unlock` has returned.
+    pub fn release_as(&self, handle: Handle, before_unlock: impl FnOnce()) -> Result<()> {
         let file = self.core.handles.remove(handle)?;
         self.core.record_closing(&file);
         // The caller's `close` has returned already, so its next lock request must wait for these unlocks and not
@@ -255,6 +271,9 @@ impl Client {
         let unlocks = PendingUnlocks::of_open_file(&file.inode, handle);
         let outcome = if file.options.write { self.core.close(&file, Closing::Release) } else { Ok(()) };
         self.core.forget_lost_lock(handle);
+        if !unlocks.is_empty() {
+            before_unlock();
+        }
         unlocks.finish(&self.core, &file.inode);
         let mut state = file.inode.state.lock();
         self.core.data.record_finished_runs(&mut state.data, Some(handle), Moment::now());

@@ -335,10 +335,7 @@ impl Adapter {
             }
             opcode::FSYNC => {
                 let handle = *call.synced.insert(Handle(arguments.take()?));
-                let outcome = self
-                    .client
-                    .fsync_as(handle, || !self.is_read_only && self.may_write(node, header))
-                    .errno();
+                let outcome = self.client.fsync_as(handle, || self.may_clear_loss(node, header)).errno();
                 self.sizes.deflate(node, None);
                 match outcome {
                     // An `msync` has written its stores back by now, and `EINTR` would say that nothing has changed.

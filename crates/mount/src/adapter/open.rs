@@ -80,7 +80,8 @@ impl Adapter {
     }
 
     pub(super) fn release(&self, node: u64, handle: Handle) -> Result<()> {
-        let (outcome, inode) = (self.client.release(handle).errno(), self.nodes.inode(node));
+        let outcome = self.client.release_as(handle, || _ = self.writes_in_flight.await_orphans()).errno();
+        let inode = self.nodes.inode(node);
         self.files.unlist(node, handle);
         let is_last = !self.client.is_open(inode);
         self.files.change(node, |file| file.least_sizes.release(handle.0, is_last));

@@ -10,9 +10,9 @@ use rustix::io::{Errno, Result};
 use rustix::thread::CapabilitySet;
 
 use super::{Adapter, ToErrno};
-use crate::fuse::Request;
 use crate::fuse::abi::{InHeader, opcode};
 use crate::fuse::caller::{self, Rights};
+use crate::fuse::{Request, processes};
 
 const SET_GROUP: u16 = 0o2000;
 const STICKY: u16 = 0o1000;
@@ -82,6 +82,25 @@ impl Adapter {
         };
         let ownership = || self.client.ownership(self.nodes.inode(node));
         ownership().is_ok_and(|present| header.uid == present.uid || allows(present))
+    }
+
+    /// For a sync through a handle that cannot write. The kernel checks no right for that, not even that its mount is writable.
+    pub(super) fn may_clear_loss(&self, node: u64, header: InHeader) -> bool {
+        if self.is_read_only || !self.may_write(node, header) {
+            return false;
+        }
+        let (thread, inode) = (header.pid, self.nodes.inode(node));
+        let reason = match self
+            .inspections
+            .run(header, move || Some(processes::has_writable_mount(thread, inode.0)))
+        {
+            Some(Ok(true)) => return true,
+            Some(Ok(false)) => "its caller has the file open through a read-only mount".into(),
+            Some(Err(error)) => format!("its caller cannot be inspected: {error}"),
+            None => "its caller cannot be inspected now".into(),
+        };
+        tracing::warn!(%inode, thread, "a sync keeps the record of dropped writes, because {reason}; to clear it, sync a descriptor that is open for writing");
+        false
     }
 
     /// Linux lets anyone call `chown(path, -1, -1)`. The caller gives the kernel the size in the answer whenever she next

@@ -2,6 +2,9 @@
 //!
 //! An exit does not wait for an io_uring's requests, so their bytes could land over those of the process's successor. But it does
 //! wait for each `FLUSH`. That and a `WRITE` both carry a *lock owner*, which identifies the process's table of descriptors.
+//!
+//! A process with no descriptor on the mount sends no `FLUSH`, although its ring can write to a registered file. Its lock may be
+//! its parent's, or a mapping's. So every unlock also waits for the *orphans*: the writes of threads that have exited.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -72,10 +75,34 @@ impl WritesInFlight {
         !awaited.is_empty()
     }
 
+    /// Returns whether there were any. None is cancelled, because its process may have outlived its thread.
+    pub(super) fn await_orphans(&self) -> bool {
+        let mut writes = Vec::from_iter(self.writes.lock().values().copied());
+        writes.sort_unstable_by_key(|write| write.thread);
+        let mut has_waited = false;
+        for writes in writes.chunk_by(|one, other| one.thread == other.thread) {
+            while has_left_writes(writes[0].thread) {
+                has_waited = true;
+                if writes.iter().all(|write| self.has_ended_soon(write)) {
+                    break;
+                }
+            }
+        }
+        has_waited
+    }
+
     fn has_ended_soon(&self, write: &Write) -> bool {
         let goes_on = |writes: &mut HashMap<u64, Write>| writes.contains_key(&write.request);
         !self.ended.wait_while_for(&mut self.writes.lock(), goes_on, POLL_INTERVAL).timed_out()
     }
+}
+
+/// Whether the thread has exited, or is exiting and is not seen to wait for its writes itself.
+fn has_left_writes(thread: u32) -> bool {
+    processes::try_is_exiting(thread) != Some(false)
+        && !caller::is_kernel_thread(thread)
+        && !caller::waits_in_synchronous_request(thread)
+        && !caller::waiting_function(thread).is_ok_and(|function| function.contains("exit_aio"))
 }
 
 impl Adapter {
@@ -93,11 +120,15 @@ impl Adapter {
         await_queue: impl Fn(InodeId),
     ) -> Result<()> {
         let InHeader { opcode, node, pid: thread, .. } = request.header;
-        let await_all = |is_meant: &dyn Fn(&Write) -> bool| {
+        let await_all = |may_unlock: bool, is_meant: &dyn Fn(&Write) -> bool| {
+            let await_received = || {
+                self.writes_in_flight.await_all(thread, call, is_meant)
+                    | (may_unlock && self.writes_in_flight.await_orphans())
+            };
             // The kernel may have kept some back until those had made room among its background requests.
-            if self.writes_in_flight.await_all(thread, call, is_meant) {
+            if await_received() {
                 await_queue(self.nodes.inode(node));
-                self.writes_in_flight.await_all(thread, call, is_meant);
+                await_received();
             }
         };
         let write_back_stores = || {
@@ -113,7 +144,7 @@ impl Adapter {
                 }
                 // If this is unknown, the call does the work of both an exit and a close.
                 let is_exiting = std::cell::LazyCell::new(|| processes::try_is_exiting(thread));
-                await_all(&|it| {
+                await_all(may_unlock, &|it| {
                     it.lock_owner == lock_owner
                         && (it.handle == handle || may_unlock || *is_exiting != Some(false))
                 });
@@ -127,7 +158,7 @@ impl Adapter {
                 if self.client.may_give_up(Handle(lock.handle), locks::parse(lock)?) {
                     await_receivers();
                     // The owner of an `flock` lock is an open file, and tells nothing of the process.
-                    await_all(&|it| {
+                    await_all(true, &|it| {
                         it.handle == lock.handle
                             || it.lock_owner == lock.owner
                             || processes::are_siblings(thread, it.thread)
@@ -135,8 +166,37 @@ impl Adapter {
                     write_back_stores()?;
                 }
             }
+            // The release itself waits for the orphans, once other calls no longer wait for it to begin.
+            opcode::RELEASE if self.client.may_close_unlock(Handle(request.arguments.clone().take()?), 0) => {
+                await_receivers()
+            }
             _ => {}
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fuse::own_calls::this_thread;
+
+    #[test]
+    fn an_unlock_waits_only_for_the_writes_of_threads_that_have_exited() {
+        let writes = WritesInFlight::default();
+        let add = |request, thread| {
+            writes.writes.lock().insert(request, Write { request, thread, handle: 1, lock_owner: 1 })
+        };
+        add(2, this_thread());
+        assert!(!writes.await_orphans());
+
+        // No thread has so large a number.
+        add(4, u32::MAX);
+        std::thread::scope(|scope| {
+            let unlock = scope.spawn(|| writes.await_orphans());
+            std::thread::sleep(5 * POLL_INTERVAL);
+            assert!(!unlock.is_finished());
+            writes.end(InHeader { opcode: opcode::WRITE, unique: 4, ..InHeader::default() });
+        });
     }
 }

@@ -99,7 +99,7 @@ pub fn is_io_uring_worker(thread: u32) -> bool {
 }
 
 /// Whether the thread belongs to no program, as those that serve a loop device.
-pub(super) fn is_kernel_thread(thread: u32) -> bool {
+pub fn is_kernel_thread(thread: u32) -> bool {
     stat_field(thread, FLAGS).is_some_and(|flags| flags & libc::PF_KTHREAD as u64 != 0)
 }
 

@@ -1,7 +1,7 @@
 //! Looks in `/proc` at whole processes: which files of this mount they have open or mapped, and through which handles.
 //!
 //! `/proc` does not show a descriptor's handle. So a *probe* borrows the descriptor and tests for a lock through it, and the mount
-//! answers that request with the handle in it.
+//! answers that request with the handle in it. A probe's `statfs` likewise shows whether a descriptor's bind mount is read-only.
 
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use catena_types::Moment;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, RawDir, Statx, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RawDir, StatVfsMountFlags, Statx, StatxFlags, fstatvfs, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use zerocopy::IntoBytes;
 
-use super::abi::{FileLock, opcode};
+use super::abi::{FileLock, StatfsOut, opcode};
 use super::budgets::{Budget, DESCRIPTOR_BYTES};
 use super::caller_memory::CallerMemory;
 use super::own_calls::{close_descriptors_except, this_thread};
@@ -95,13 +95,41 @@ pub(super) fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {
 pub fn handles_of(thread: u32, inode: u64, budget: &Budget) -> io::Result<Vec<u64>> {
     let mut descriptors = descriptors_of(thread, budget)?;
     descriptors.retain(|&(_, other)| other == inode);
-    let handles = if descriptors.is_empty() { Vec::new() } else { probe(thread, descriptors)? };
+    let handles = if descriptors.is_empty() {
+        Vec::new()
+    } else {
+        probe(move |borrowed| borrow(thread, &descriptors, borrowed))?
+    };
     // An exiting thread shows no descriptors, whichever it had when it made its request.
     if is_exiting(thread) && !super::caller::is_kernel_thread(thread) {
         Err(ErrorKind::NotFound.into())
     } else {
         Ok(handles)
     }
+}
+
+/// Whether the thread has `inode` open through a mount that is not read-only. It fails if the thread shows no descriptor for it.
+/// Call it only in an inspection.
+///
+/// The thread's `mountinfo` would not do: that lacks a mount that is detached, outside its root, or in another namespace.
+pub fn has_writable_mount(thread: u32, inode: u64) -> io::Result<bool> {
+    let descriptors = descriptors_of(thread, &Budget::unlimited())?;
+    probe(move |_| {
+        let mut outcome = Err(io::Error::other("it shows no descriptor for the file"));
+        for (descriptor, _) in descriptors.into_iter().filter(|&(_, other)| other == inode) {
+            let link = format!("/proc/{thread}/fd/{descriptor}");
+            let Ok(copy) = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
+                continue;
+            };
+            if is_copy_of(copy.as_raw_fd(), inode)? {
+                if !fstatvfs(&copy)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
+                    return Ok(true);
+                }
+                outcome = Ok(false);
+            }
+        }
+        outcome
+    })
 }
 
 /// The inodes that the thread can store to, or could map for that. Call it only in an inspection.
@@ -177,12 +205,16 @@ fn file_at(link: &str) -> io::Result<Option<Statx>> {
     }
 }
 
-fn probe(thread: u32, descriptors: Vec<(u32, u64)>) -> io::Result<Vec<u64>> {
+/// Runs `look` on a thread with a table of descriptors of its own. Those that it adds to its argument are closed afterwards.
+fn probe<T: Send + 'static>(
+    look: impl FnOnce(&mut Vec<OwnedFd>) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
     let (finish, finished) = sync_channel(1);
     let work = move || {
         PROBING.lock().push(this_thread());
         let mut borrowed = Vec::new();
-        let _ = finish.send(borrow(thread, &descriptors, &mut borrowed));
+        let _ = finish
+            .send(close_descriptors_except(None).map_err(io::Error::from).and_then(|()| look(&mut borrowed)));
         // A close can wait for the very request that is being checked, so it comes after the answer.
         drop(borrowed);
         PROBING.lock().retain(|&other| other != this_thread());
@@ -191,9 +223,8 @@ fn probe(thread: u32, descriptors: Vec<(u32, u64)>) -> io::Result<Vec<u64>> {
     finished.recv().map_err(io::Error::other)?
 }
 
-/// Copies the descriptors into a table of this thread's own, and returns their handles.
+/// Copies the descriptors into this thread's table, and returns their handles.
 fn borrow(thread: u32, descriptors: &[(u32, u64)], borrowed: &mut Vec<OwnedFd>) -> io::Result<Vec<u64>> {
-    close_descriptors_except(None)?;
     let (process, mut handles) = (open_pidfd(thread)?, Vec::new());
     for &(descriptor, inode) in descriptors {
         let copy = match pidfd_getfd(&process, descriptor as RawFd, PidfdGetfdFlags::empty()) {
@@ -202,12 +233,16 @@ fn borrow(thread: u32, descriptors: &[(u32, u64)], borrowed: &mut Vec<OwnedFd>) 
         };
         let number = copy.as_raw_fd();
         borrowed.push(copy);
-        // The process may have reused the number.
-        if inode_at(&format!("/proc/thread-self/fd/{number}"), own_mount::number()?)? == Some(inode) {
+        if is_copy_of(number, inode)? {
             handles.extend(handle_of(number)?);
         }
     }
     Ok(handles)
+}
+
+/// A process may reuse a descriptor's number before that has been copied.
+fn is_copy_of(copy: RawFd, inode: u64) -> io::Result<bool> {
+    Ok(inode_at(&format!("/proc/thread-self/fd/{copy}"), own_mount::number()?)? == Some(inode))
 }
 
 /// Before Linux 6.9 only a process's first thread has one. The others normally share its descriptors.
@@ -231,8 +266,12 @@ fn handle_of(descriptor: RawFd) -> io::Result<Option<u64>> {
 
 /// `None` unless the request comes from a probe.
 pub fn answer_probe(Request { header, arguments }: &Request) -> Option<Vec<u8>> {
-    if !matches!(header.opcode, opcode::GETLK | opcode::FLUSH) || !PROBING.lock().contains(&header.pid) {
+    if !matches!(header.opcode, opcode::GETLK | opcode::FLUSH | opcode::STATFS)
+        || !PROBING.lock().contains(&header.pid)
+    {
         return None;
+    } else if header.opcode == opcode::STATFS {
+        return Some(StatfsOut::default().as_bytes().to_vec());
     }
     let handle = arguments.clone().take().ok()?;
     let lock = FileLock { start: handle, end: handle, kind: libc::F_RDLCK, pid: 0 };
