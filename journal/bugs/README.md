@@ -7,7 +7,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [A directory's rename does not report a log's second loss](directory-rename-misses-a-logs-second-loss.md) | lost data |
 | [A save whose last write got `EIO` unseen is published](failed-last-write-is-published.md) | lost data |
 | [A backup misses the open files of a host that is cut off](backup-misses-a-silent-hosts-open-files.md) | wrong answer |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
@@ -178,6 +177,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A damaged list of lost chunks counted as empty](damaged-list-of-lost-chunks-counted-as-empty.md) | lost data |
 | [A database that was open when the upgrade was finalised can lose commits](database-open-at-finalising-loses-commits.md) | lost data |
 | [A returning host undid another host's SQLite commits](descriptor-that-lost-a-lock-takes-more.md) | lost data |
+| [A directory's rename does not report a log's second loss](directory-rename-misses-a-logs-second-loss.md) | lost data |
 | [A directory's rename published an empty shard whose host had died in its `close`](directory-rename-skipped-a-proposal.md) | lost data |
 | [A directory's rename skips the log of a writer that wakes meanwhile](directory-rename-skips-a-woken-writers-log.md) | lost data |
 | [A drive that had changed places with another was given up](drive-that-changed-places-was-given-up.md) | lost data |

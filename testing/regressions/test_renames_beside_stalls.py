@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from harness import Lab, attempt, expect, in_thread, known_issue, read_file, summary
+from harness import Lab, attempt, expect, in_thread, read_file, summary
 
 DATA = b"unsynced"
 # Meta takes a host for silent after 2 s, and a host saves its writes by itself after 5 s.
@@ -33,7 +33,6 @@ def test_a_directorys_rename_saves_the_log_of_a_writer_that_wakes_meanwhile(lab:
         expect(found == DATA, f"the rename has succeeded, but the log has {summary(found)}")
 
 
-@known_issue("directory-rename-misses-a-logs-second-loss", sometimes=True)
 def test_a_directorys_rename_reports_the_lost_tail_of_a_requeued_job_too(lab: Lab) -> None:
     lab.up(mounts=3)
     draft, final = lab.path(0, "draft"), lab.path(0, "final")

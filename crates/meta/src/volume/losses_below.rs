@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catena_types::{ClientId, InodeId};
+use catena_types::{ClientId, Epoch, InodeId};
 use catena_wire::meta::{Error, Kind, Name, Operation, Reply, Unsynced};
 
 use super::waiters::Waiter;
@@ -19,8 +19,15 @@ const MAX_LISTED: usize = 64;
 /// Beyond this, the earlier reports are forgotten, and so made again.
 const MAX_REPORTS: usize = 1 << 16;
 
-/// The path of each file whose loss has been reported, by that file and the directory whose rename has failed.
-pub type ReportedLosses = BTreeMap<(InodeId, InodeId), Name>;
+/// The losses that have been reported, by their file and the directory whose rename has failed.
+pub type ReportedLosses = BTreeMap<(InodeId, InodeId), LossReport>;
+
+#[derive(Debug)]
+pub struct LossReport {
+    path: Name,
+    /// The ownership of the log's silent writer, whose appends need no second report once they are lost.
+    silent_epoch: Option<Epoch>,
+}
 
 /// The files that each waiting call has yet to sync, by client, sequence number and directory. A file that enters the directory later
 /// is new, or is synced by its own rename or link. So a call walks the tree once, and busy writers cannot starve it.
@@ -139,6 +146,10 @@ impl Volume {
         owner.is_some_and(|owner| self.unsynced_of(file, owner) == Unsynced::Appends)
     }
 
+    fn silent_epoch(&self, file: InodeId) -> Option<Epoch> {
+        self.is_log_of_silent_writer(file).then(|| self.tree.write_epochs[&file].epoch)
+    }
+
     fn report_losses_below(
         &mut self,
         waiter: &Waiter,
@@ -165,7 +176,9 @@ impl Volume {
             if self.unreported_loss(file) == Unsynced::Writes || self.ends_short(file) {
                 (is_refused, outcome) = (true, self.make_unreadable(file).and(outcome));
             }
-            is_refused |= !self.reported_losses.contains_key(key);
+            let is_covered =
+                |it: &LossReport| self.silent_epoch(file).is_none_or(|epoch| it.silent_epoch == Some(epoch));
+            is_refused |= !self.reported_losses.get(key).is_some_and(is_covered);
         }
         outcome?;
         for &(file, _) in found.keys() {
@@ -177,13 +190,24 @@ impl Volume {
         } else if self.reported_losses.len() > MAX_REPORTS {
             self.reported_losses.clear();
         }
-        self.reported_losses.extend(found);
+        for (key @ (file, _), path) in found {
+            self.reported_losses.insert(key, LossReport { path, silent_epoch: self.silent_epoch(file) });
+        }
         Err(Error::DroppedWrites.into())
     }
 
     pub(super) fn list_losses(&self, directory: InodeId) -> Reply {
         let reported = self.reported_losses.iter().filter(|((_, other), _)| *other == directory);
-        Reply::Names(reported.take(MAX_LISTED).map(|(_, path)| path.clone()).collect())
+        Reply::Names(reported.take(MAX_LISTED).map(|(_, report)| report.path.clone()).collect())
+    }
+
+    /// For a new loss, while the writer that has had it still has its mode.
+    pub(super) fn forget_reports_of_earlier_losses(&mut self, file: InodeId) {
+        let epoch = self.leases.owner(file).map(|_| self.tree.write_epochs[&file].epoch);
+        let reports = (file, InodeId(0))..=(file, InodeId(u64::MAX));
+        self.reported_losses
+            .extract_if(reports, |_, it| epoch.is_none() || it.silent_epoch != epoch)
+            .for_each(drop);
     }
 
     /// Call when a file's loss has been cleared, or its writer has synced. Its next loss must be reported again.

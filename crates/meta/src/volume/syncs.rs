@@ -288,6 +288,7 @@ impl Volume {
 
     fn begin_loss(&mut self, inode: InodeId, lost: Unsynced, bytes: Range<u64>, tail_start: u64) {
         let serial = self.next_serial();
+        self.forget_reports_of_earlier_losses(inode);
         self.classify_loss(inode, lost, serial, tail_start);
         self.extend_loss(inode, bytes, serial);
         self.edit_sync_state(inode, |state| state.dropped = Some(serial));

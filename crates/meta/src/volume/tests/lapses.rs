@@ -72,15 +72,38 @@ fn a_directorys_rename_syncs_the_log_of_a_writer_that_is_heard_while_it_waits() 
     assert_eq!(rig.volume.leases.owner(inode), None, "the log has been neither synced nor reported");
 }
 
+#[test]
+fn a_directorys_rename_fails_once_for_each_writer_whose_appends_are_lost() {
+    for (is_read_before, is_read_after) in [(false, false), (false, true), (true, false)] {
+        let mut rig = rig_that_stores_sync_states();
+        let job = rig.info(B, create(ROOT, "job", new_inode(Kind::Directory))).inode;
+        let inode = rig.info(B, create(job, "log", new_inode(Kind::File))).inode;
+        for writer in [A, C] {
+            own_and_buffer(&mut rig, writer, inode, 10, Unsynced::Appends);
+            expire(&mut rig, writer);
+            assert!(!is_read_before || has_dropped_writes(&mut rig, inode));
+            let ticket = rig.send(B, rename(ROOT, "job", ROOT, "done"));
+            assert_eq!(finish(&mut rig, ticket).err(), Some(Error::DroppedWrites), "{writer}");
+            assert!(!is_read_after || has_dropped_writes(&mut rig, inode));
+        }
+        let ticket = rig.send(B, rename(ROOT, "job", ROOT, "done"));
+        finish(&mut rig, ticket).unwrap();
+    }
+}
+
 /// The client makes the log `size` bytes long, buffers more, and dies.
 fn lose_tail(rig: &mut Rig, client: ClientId, inode: InodeId, size: u64, unsynced: Unsynced) {
+    own_and_buffer(rig, client, inode, size, unsynced);
+    expire(rig, client);
+    assert!(has_dropped_writes(rig, inode));
+}
+
+fn own_and_buffer(rig: &mut Rig, client: ClientId, inode: InodeId, size: u64, unsynced: Unsynced) {
     let ticket = rig.send(client, acquire(inode, Want::Own));
     let info = info(finish(rig, ticket));
     rig.call(client, commit(&info, size, AfterCommit::Keep)).unwrap();
     let epoch = mode(&info).epoch().unwrap();
     rig.call(client, Operation::ResumeWriting { inode, epoch, unsynced, is_overwrite: false }).unwrap();
-    expire(rig, client);
-    assert!(has_dropped_writes(rig, inode));
 }
 
 /// Lets the file's repairs succeed.
