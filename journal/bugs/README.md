@@ -16,7 +16,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A merge brings back bytes that were punched after the outage](merge-brings-back-punched-bytes.md) | wrong answer |
 | [A backup by the previous release's command takes every half-written file for a log](older-backup-takes-saves-for-logs.md) | wrong answer |
 | [A half-written file passes for whole after a restore, if a rename has since replaced it](restore-vouches-for-a-replaced-half-file.md) | wrong answer |
-| [`lseek` can show a size before other hosts have it](seek-shows-a-size-before-other-hosts-have-it.md) | wrong answer |
 | [Some fixes narrowed a promise](some-fixes-narrowed-a-promise.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
@@ -73,6 +72,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
 | [After a restore, a file that was half written at the backup syncs cleanly](restore-vouches-for-a-half-written-file.md) | wrong answer |
+| [`lseek` can show a size before other hosts have it](seek-shows-a-size-before-other-hosts-have-it.md) | wrong answer |
 | [A read that was slow to submit tore a chunk, or ended where the file never did](slow-submission-was-taken-for-finished.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
 | [Absent witnesses block calls that change nothing](absent-witnesses-block-reads.md) | hang or crash |

@@ -188,7 +188,30 @@ def test_a_copy_that_growth_overtakes_is_short_and_the_next_goes_on(lab: Lab) ->
     assert os.pread(target, MIB, 0) == b"a" * PAGE + b"b" * 2 * PAGE
 
 
-# The notice must arrive between the answer to an `lseek` and its caller's waking.
+def test_an_lseek_that_a_raise_overtakes_waits_until_other_hosts_have_that_size(lab: Lab) -> None:
+    """Host 2 holds up the first round of notices, and host 1 the second."""
+    lab.up(mounts=5)
+    paths = lab.paths("log")
+    write_file(paths[0], b"")
+    first, second = (os.open(path, os.O_WRONLY | os.O_APPEND) for path in paths[3:])
+    ours, theirs, _ = (os.open(path, os.O_RDONLY) for path in paths[:3])
+    for log in first, second, first, second:  # The two hosts then share the file.
+        os.write(log, b"a")
+    freeze(lab.pid("mount-2"))
+    in_thread(os.write, first, b"b")
+    wait_until(lambda: remembered_size(theirs) >= 5, "the first round has begun")
+    seek = in_thread(os.lseek, ours, 0, os.SEEK_END).settle(0.5)
+    freeze(lab.pid("mount-1"))
+    in_thread(os.write, second, b"c").settle(0.5)
+    in_thread(os.fstat, ours).settle(0.5)
+    lab.signal(signal.SIGCONT, "mount-2")
+    if not seek.has_ended(2):
+        lab.signal(signal.SIGCONT, "mount-1")
+    size, reached = seek.result(), remembered_size(theirs)
+    expect(reached >= size, f"`lseek` gives {size}, and another host's reads end at {reached}")
+
+
+# The caller of an `lseek` must get no core for 250 ms after its answer.
 @known_issue("seek-shows-a-size-before-other-hosts-have-it", sometimes=True)
 def test_sendfile_reaches_the_end_that_another_hosts_lseek_has_given(lab: Lab) -> None:
     def append_for_ever(host: int) -> None:

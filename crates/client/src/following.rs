@@ -213,6 +213,16 @@ impl Client {
         outcome
     }
 
+    /// As [`Self::await_followers`], for a size that may be later than this client's information. It always asks meta.
+    pub fn confirm_with_followers(&self, inode: InodeId, size: u64) -> Result<()> {
+        let Some(inode) = self.core.inodes.get(inode) else { return Ok(()) };
+        inode.session.call(Operation::AwaitFollowers { inode: inode.id, size }).map(drop)
+    }
+
+    pub fn may_have_other_followers(&self, inode: InodeId) -> bool {
+        self.core.inodes.get(inode).is_some_and(|inode| inode.state.lock().following.is_followed)
+    }
+
     /// Whether this client has joined a leader of the file's volume. Otherwise no follower's answer can reach it.
     pub fn can_hear_followers(&self, inode: InodeId) -> bool {
         self.core.inodes.get(inode).is_some_and(|inode| inode.session.is_connected())

@@ -43,6 +43,8 @@ pub struct RememberedSize {
     update: Update,
     raise: Option<Raise>,
     seeker: Option<Seeker>,
+    /// An `lseek` that no raise should overtake, because the other followers may lack the larger size.
+    pinned_by: Option<Seeker>,
     /// Counts the events after which a size that was fetched earlier may be too large.
     epoch: u64,
     /// Counts the supervisor's finished inflations.
@@ -97,11 +99,11 @@ struct Passed {
 
 /// The last `lseek`, whose thread may have yet to read the size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Seeker {
-    request: u64,
-    thread: u32,
+pub struct Seeker {
+    pub request: u64,
+    pub thread: u32,
     /// Until the answer has left, the thread sleeps, and so looks as if it had returned.
-    is_answered: bool,
+    pub is_answered: bool,
 }
 
 /// What a reply is about to show a program.
@@ -164,6 +166,10 @@ pub enum Step {
         request: u64,
     },
     TryLock,
+    /// Give this `lseek` time to return, and then call [`RememberedSize::unpin`].
+    AwaitSeek {
+        request: u64,
+    },
     /// Ask the kernel for its size.
     Measure,
     /// Send the notification, and then call [`RememberedSize::end_raise`].
@@ -337,6 +343,12 @@ impl RememberedSize {
             Update::Resizing { .. } if !wanted.is_urgent => Step::Wait,
             Update::Answered { request, .. } => Step::AwaitUpdate { request },
             _ if wanted.prefers_lock && self.holder.is_none() && size > self.low => Step::TryLock,
+            _ if let Some(Seeker { request, .. }) = self.pinned_by
+                && size > self.high
+                && !is_inflation(size) =>
+            {
+                Step::AwaitSeek { request }
+            }
             _ if !self.is_exact() && wanted.measured.is_none() && !is_inflation(size) => Step::Measure,
             _ => {
                 self.raise = Some(Raise {
@@ -426,7 +438,7 @@ impl RememberedSize {
     /// The lock has changed hands, so the last update has been applied.
     pub fn hold(&mut self, holder: Holder) {
         (self.holder, self.update, self.seeker) = (Some(holder), Update::None, None);
-        self.has_no_writes = false;
+        (self.has_no_writes, self.pinned_by) = (false, None);
         if matches!(holder, Holder::Other { .. }) {
             (self.applied, self.has_failed_write) = (self.low, false);
         }
@@ -474,7 +486,24 @@ impl RememberedSize {
 
     /// The answer to an `lseek` has left, or will be an error.
     pub fn note_seek_answered(&mut self, request: u64) {
-        self.seeker.iter_mut().for_each(|seeker| seeker.is_answered |= seeker.request == request);
+        for seeker in self.seeker.iter_mut().chain(&mut self.pinned_by) {
+            seeker.is_answered |= seeker.request == request;
+        }
+    }
+
+    /// Has raises wait for an `lseek`. Returns the largest size that its caller can get, unless it is unpinned.
+    pub fn pin(&mut self, request: u64, thread: u32) -> u64 {
+        self.pinned_by = Some(Seeker { request, thread, is_answered: false });
+        self.high_once_raised()
+    }
+
+    /// The `lseek` that made `request`, if it still pins the size.
+    pub fn pin_of(&self, request: u64) -> Option<Seeker> {
+        self.pinned_by.filter(|seeker| seeker.request == request)
+    }
+
+    pub fn unpin(&mut self, request: u64) {
+        self.pinned_by.take_if(|seeker| seeker.request == request);
     }
 
     /// The holder has found that no write is in flight, so its update overtakes none.

@@ -14,6 +14,7 @@ mod lock;
 mod lower;
 mod page_reads;
 mod raise;
+mod seeks;
 mod showing;
 mod supervisor;
 
@@ -156,6 +157,7 @@ impl Sizes {
             if self.look(node, RememberedSize::high) > found.size {
                 self.lower_by_stat(&lock, &fetch)?;
             }
+            self.pin_for_seek(node, request, found.size)?;
             let end =
                 |it: &mut RememberedSize| it.end_seek(request.unique, request.pid, found.size).then_some(());
             if self.files.claim_answer(node, Some((Claim::Seek, Answering::on_this_thread(request))), end)

@@ -3,12 +3,14 @@
 //! A raise would make the stores past the old end part of the file. They are gone by then: another host's growth has had all
 //! pages dropped, and this host's [drops the last page](crate::kernel::files::Files::exposed_by) before it changes the file.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::io::{Errno, Result};
 
+use super::seeks::MAX_WAIT_FOR_SEEKS;
 use super::{BRIEF_WAIT, Fetch, Sizes, pause};
 use crate::adapter::ToErrno;
 use crate::fuse::own_calls::remembered_size;
@@ -111,6 +113,7 @@ impl Sizes {
         let is_writable = || self.client.is_open_for_writing(self.inode(node));
         let prefers_lock = !max_wait_for_lock.is_zero() && is_writable();
         let (mut wanted, mut _lock) = (Wanted { size, epoch, is_urgent, prefers_lock, measured: None }, None);
+        let overtakes_seeks_at = LazyCell::new(|| Instant::now() + MAX_WAIT_FOR_SEEKS);
         loop {
             let changing = self.changing.read();
             let step = self.change(node, |it| it.pursue(wanted)).unwrap_or(Step::Done);
@@ -122,6 +125,7 @@ impl Sizes {
                     let may_wait = |waited| waited < limit() && !self.look(node, RememberedSize::is_held);
                     (_lock, wanted.prefers_lock) = (self.lock_while(node, may_wait).unwrap_or(None), false);
                 }
+                Step::AwaitSeek { request } => self.await_seek(node, request, *overtakes_seeks_at)?,
                 Step::Measure => wanted.measured = Some(remembered_size(node).unwrap_or(0)),
                 Step::Raise => {
                     let outcome = self.notify(node, size);
