@@ -15,6 +15,8 @@ use rustix::io::Errno;
 
 use crate::process::{LocalClient, is_inherited};
 
+thread_local!(static OUTDATED: RefCell<Option<OutdatedThread>> = const { RefCell::new(None) });
+
 /// A session's route to the cluster.
 pub enum Backend {
     Own(LocalClient),
@@ -57,17 +59,23 @@ impl Backend {
 
     /// Runs a call, which is restricted if this thread has [waited through a restore](OutdatedThread).
     pub fn watch_for_restore<T>(&self, call: impl FnOnce() -> Result<T>) -> Result<T> {
-        thread_local!(static OUTDATED: RefCell<Option<OutdatedThread>> = const { RefCell::new(None) });
         // A finaliser may run after the thread's variables have been destroyed.
         let (began, known) = (Moment::now(), OUTDATED.try_with(|it| it.borrow().clone()).ok().flatten());
         let outcome = match known {
             Some(thread) => thread.guard(call),
             None => call(),
         };
-        if let Some(thread) = self.client().ok().and_then(|client| client.outdated_by_call(began)) {
+        self.note_if_outdated(began);
+        outcome
+    }
+
+    /// Call on the program's own thread, when its call ends.
+    pub fn note_if_outdated(&self, began: Moment) {
+        if let Self::Own(client) = self
+            && let Some(thread) = client.outdated_by_call(began)
+        {
             _ = OUTDATED.try_with(|it| it.replace(Some(thread)));
         }
-        outcome
     }
 
     pub fn close(&self) -> Result<()> {

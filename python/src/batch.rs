@@ -2,11 +2,11 @@
 //! there.
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::{ptr, slice, thread};
 
 use catena_client::{Error, Interrupt, Result};
-use catena_types::{Buffer, CHUNK_BYTES};
+use catena_types::{Buffer, CHUNK_BYTES, Moment};
 use parking_lot::Mutex;
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::exceptions::{PyTypeError, PyValueError};
@@ -134,8 +134,12 @@ pub fn read<'py>(
         part.file.read(part.offset, part.into, is_large).map(|filled| part.filled = filled)
     };
     detached(python, |interrupt| {
-        in_parallel(&mut parts, threads, interrupt, fill)?;
-        confirm_ends(&mut parts, fill)
+        let began = Moment::now();
+        let outcome = in_parallel(&mut parts, threads, interrupt, fill).and_then(|()| confirm_ends(&mut parts, fill));
+        for of_backend in parts.chunk_by(|one, next| Arc::ptr_eq(&one.file.backend, &next.file.backend)) {
+            of_backend[0].file.backend.note_if_outdated(began);
+        }
+        outcome
     })?
     .map_err(|(index, error)| os_error(&error, &parts[index].file.path))?;
     let filled = add_up(&parts, requests.len());

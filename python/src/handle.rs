@@ -20,7 +20,7 @@ use crate::status::Status;
 #[pyclass(frozen, module = "catena._native")]
 /// An open file, as the Python package holds it.
 pub struct Handle {
-    backend: Arc<Backend>,
+    pub backend: Arc<Backend>,
     handle: catena_client::Handle,
     inode: InodeId,
     pub path: OsString,
@@ -69,7 +69,7 @@ impl Handle {
     }
 
     fn stat(&self, python: Python<'_>) -> PyResult<Status> {
-        call(python, &self.path, || self.backend.reader().getattr(self.inode)).map(Status)
+        self.call(python, || self.backend.reader().getattr(self.inode)).map(Status)
     }
 
     /// Goes by the `_known_loss` of the Python `file`, which may have been opened before this handle, and updates it.
@@ -83,7 +83,7 @@ impl Handle {
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
-        call(python, &self.path, || self.backend.reader().release(self.handle))
+        self.call(python, || self.backend.reader().release(self.handle))
     }
 }
 
@@ -113,8 +113,10 @@ impl Handle {
         let known_loss = Serial(file.getattr(intern!(python, "_known_loss"))?.extract()?);
         let Err(error) = detached(python, |_| {
             let client = self.backend.client()?;
-            client.set_known_loss(self.handle, known_loss)?;
-            client.fsync_and_keep_loss(self.handle)
+            self.backend.watch_for_restore(|| {
+                client.set_known_loss(self.handle, known_loss)?;
+                client.fsync_and_keep_loss(self.handle)
+            })
         })?
         else {
             return Ok(());
@@ -136,9 +138,13 @@ impl Handle {
         Err(os_error(&error, &self.path))
     }
 
+    fn call<T: Send>(&self, python: Python<'_>, work: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
+        call(python, &self.path, || self.backend.watch_for_restore(work))
+    }
+
     fn change<T: Send>(&self, python: Python<'_>, change: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
         sigterm::claim();
-        call(python, &self.path, || {
+        self.call(python, || {
             changing(|| {
                 clear_privileges(self.backend.client()?, self.inode)?;
                 change()

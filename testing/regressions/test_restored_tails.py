@@ -5,7 +5,7 @@ import shutil
 import signal
 from contextlib import suppress
 
-from harness import CHUNK, MIB, Lab, attempt, expect, known_issue, read_file, write_file
+from harness import CHUNK, MIB, Lab, attempt, expect, read_file, write_file
 from harness.commands import Command
 from harness.lab import freeze
 from harness.older_copies import is_io_error
@@ -141,7 +141,6 @@ def test_a_backup_knows_the_files_that_are_opened_while_it_reads(lab: Lab) -> No
     expect(is_io_error(outcome := attempt(sync, there, seconds=60)), f"a sync gives {outcome!r}")
 
 
-@known_issue("restore-vouches-for-a-half-written-file")
 def test_a_half_written_file_in_a_copy_of_the_store_does_not_sync_cleanly(lab: Lab) -> None:
     lab.up("--etcd")
     here, there = lab.paths("checkpoint")
@@ -153,3 +152,31 @@ def test_a_half_written_file_in_a_copy_of_the_store_does_not_sync_cleanly(lab: L
     os.close(file)
     restore_in_etcd(lab)
     expect(is_io_error(outcome := attempt(sync, there, seconds=60)), f"a sync gives {outcome!r}")
+
+
+def test_a_copy_of_the_store_lets_no_short_file_be_published_and_spares_the_others(lab: Lab) -> None:
+    lab.up("--etcd")
+    lab.path(0, "draft").mkdir()
+    # The bytes at the backup and after it.
+    writes = {"draft/shard": (MIB, MIB), "boundary": (CHUNK, 10), "empty": (0, 10), "idle": (MIB, 0)}
+    files = {name: os.open(lab.path(0, name), os.O_WRONLY | os.O_CREAT) for name in writes}
+    for name, file in files.items():
+        os.write(file, b"a" * writes[name][0])
+        os.fsync(file)
+        assert name == "draft/shard" or len(read_file(lab.path(1, name))) == writes[name][0]
+    write_file(lab.path(0, "cut"), b"a" * MIB)
+    os.truncate(lab.path(0, "cut"), 10)
+    assert read_file(lab.path(1, "cut")) == b"a" * 10
+    back_up_the_store(lab)
+    for name, file in files.items():
+        os.write(file, b"a" * writes[name][1])
+        os.close(file)
+    listed = sorted(restore_in_etcd(lab))
+    expect(listed == ["/boundary", "/draft/shard", "/empty"], f"the restore lists {listed}")
+    assert attempt(read_file, lab.path(1, "draft/shard"), seconds=60) == b"a" * MIB
+    moved = attempt(shutil.move, lab.path(1, "draft"), lab.path(1, "final"), seconds=60)
+    expect(isinstance(moved, OSError), "the short shard is published")
+    assert lab.run("sync", lab.path(1, "draft/shard"), check=False).status != 0
+    lab.path(1, "draft").rename(lab.path(1, "kept"))
+    for name in ("kept/shard", "idle", "cut"):
+        sync(lab.path(1, name))

@@ -346,7 +346,7 @@ impl Core {
         file: Option<&OpenFile>,
         changes: meta::AttributeChanges,
     ) -> Result<meta::Attributes> {
-        changes.size.map_or(Ok(()), |size| self.check_may_resize(inode, size))?;
+        changes.size.map_or(Ok(()), |size| self.check_may_erase_from(inode, size))?;
         // A program that empties a lock file before it locks it must get as far as the lock.
         if changes.size == Some(0) && file.is_none() && self.has_lost_lock(&inode.state.lock()) {
             let present = self.status(inode)?;

@@ -3,7 +3,7 @@
 //! Such a program may believe in saves that are gone, and so remove or replace the only whole checkpoint. The call that waits is seldom
 //! the one that destroys: `rm` and `mv` begin with a `stat`. So its thread stays *outdated* for as long as it lives:
 //!
-//! - It cannot remove, rename, link or shorten an inode from before the restore, nor delete a snapshot.
+//! - It cannot remove, rename, link, shorten or punch an inode from before the restore, nor delete a snapshot.
 //! - Once it has been refused a rename it creates nothing, because programs such as `shutil.move` then copy.
 //!
 //! It can read, append, and save and publish new files. The front end remembers which threads are outdated.
@@ -36,9 +36,16 @@ pub struct OutdatedThread {
     /// When that call began.
     pub waited_from: Moment,
     may_be_copying: Arc<AtomicBool>,
+    /// The volumes whose restores only a predecessor of this client has seen.
+    inherited: Arc<[VolumeId]>,
 }
 
 impl OutdatedThread {
+    /// For a thread that a predecessor of this client has seen wait through the restores of these volumes.
+    pub fn inherited(waited_from: Moment, volumes: Arc<[VolumeId]>, may_be_copying: bool) -> Self {
+        Self { waited_from, may_be_copying: Arc::new(may_be_copying.into()), inherited: volumes }
+    }
+
     /// Runs `call` for this thread. The changes that it may not make fail with `EIO`.
     pub fn guard<T>(&self, call: impl FnOnce() -> T) -> T {
         let outer = CURRENT.replace(Some(self.clone()));
@@ -52,8 +59,17 @@ impl OutdatedThread {
         self.may_be_copying.store(true, Ordering::Relaxed);
     }
 
+    /// Whether it has been refused what may have been a rename.
+    pub fn may_be_copying(&self) -> bool {
+        self.may_be_copying.load(Ordering::Relaxed)
+    }
+
+    fn is_outdated_in(&self, session: &Session) -> bool {
+        session.was_restored_since(self.waited_from) || self.inherited.contains(&session.volume)
+    }
+
     fn current_in(session: &Session) -> Option<Self> {
-        CURRENT.with_borrow(Clone::clone).filter(|it| session.was_restored_since(it.waited_from))
+        CURRENT.with_borrow(Clone::clone).filter(|it| it.is_outdated_in(session))
     }
 }
 
@@ -66,7 +82,7 @@ fn refusal() -> Error {
 /// For each change that is about to be sent to meta.
 pub(crate) fn check_operation(session: &Session, operation: &Operation) -> Result<()> {
     let is_refused = OutdatedThread::current_in(session).is_some_and(|thread| match operation {
-        Operation::Create { .. } => thread.may_be_copying.load(Ordering::Relaxed),
+        Operation::Create { .. } => thread.may_be_copying(),
         Operation::Link { inode, .. } => predates_restore(session, *inode),
         Operation::DeleteSnapshot { .. } => true,
         _ => false,
@@ -103,11 +119,11 @@ impl Core {
         Err(refusal())
     }
 
-    /// Call before a file is given this size. No inode may be locked.
-    pub fn check_may_resize(self: &Arc<Self>, inode: &Arc<Inode>, size: u64) -> Result<()> {
+    /// Call before a file is cut at `offset`, or zeroed from there. No inode may be locked.
+    pub fn check_may_erase_from(self: &Arc<Self>, inode: &Arc<Inode>, offset: u64) -> Result<()> {
         let is_guarded = OutdatedThread::current_in(&inode.session).is_some()
             && predates_restore(&inode.session, inode.id);
-        if is_guarded && size < self.status(inode)?.size { Err(refusal()) } else { Ok(()) }
+        if is_guarded && offset < self.status(inode)?.size { Err(refusal()) } else { Ok(()) }
     }
 }
 
@@ -117,6 +133,20 @@ impl Client {
         let earliest_end = began + MIN_RESTORE_TIME;
         let has_waited = Moment::now() > earliest_end
             && self.core.sessions.all().iter().any(|session| session.was_restored_since(earliest_end));
-        has_waited.then(|| OutdatedThread { waited_from: began, may_be_copying: Arc::default() })
+        has_waited.then(|| OutdatedThread {
+            waited_from: began,
+            may_be_copying: Arc::default(),
+            inherited: Arc::default(),
+        })
+    }
+
+    /// The volumes in which the thread is restricted.
+    pub fn volumes_that_outdate(&self, thread: &OutdatedThread) -> Vec<VolumeId> {
+        let sessions = self.core.sessions.all();
+        sessions
+            .iter()
+            .filter(|session| thread.is_outdated_in(session))
+            .map(|session| session.volume)
+            .collect()
     }
 }

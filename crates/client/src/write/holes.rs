@@ -57,6 +57,9 @@ impl Client {
                     return Err(Errno::BADF.into());
                 }
                 let range = range_of(offset, length)?;
+                if !action.is_empty() {
+                    self.core.check_may_erase_from(&file.inode, range.start)?;
+                }
                 if mode.contains(FallocateFlags::PUNCH_HOLE) {
                     self.core.deallocate(&file.inode, &range)?;
                 } else {

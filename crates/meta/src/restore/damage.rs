@@ -17,7 +17,7 @@ use catena_types::{
 };
 use catena_wire::storage::ChunkCopy;
 
-use crate::tree::{Cause, Change, Doubt, Inode, LastWrite, Purpose, Tree, WritePattern};
+use crate::tree::{Cause, Change, Doubt, Inode, LastWrite, Purpose, Taint, Tree, WritePattern};
 
 /// A generation that no chunk has, so that reading a chunk bound to it is an error.
 const LOST_GENERATION: u64 = 0;
@@ -29,6 +29,10 @@ pub struct BackupTime {
     open: BTreeMap<InodeId, Epoch>,
     /// The files that had an owner, and the saves that were open. The writers of a shared log lose only what a restore always loses.
     written: BTreeMap<InodeId, Purpose>,
+    /// No leader has listed the open files, as in a copy of a store. So any file that has grown since may be a save that was open.
+    lacks_list: bool,
+    /// The files whose last chunk may have had bytes past their size, as after a truncation.
+    untrimmed: BTreeSet<InodeId>,
     /// Storage servers that record no changes in place may have run since.
     pub predates_records: bool,
 }
@@ -47,8 +51,8 @@ impl BackupTime {
     /// `tree` is as the backup has it, and `latest` is the last epoch that was used before the backup began.
     pub fn of(tree: &Tree, latest: Epoch) -> Self {
         let open = tree.write_epochs.iter().map(|(&inode, it)| (inode, it.epoch)).collect();
-        // A copy of a store, or an earlier format level, does not tell logs from saves, and a log must stay readable.
-        let has_purposes = !tree.open_at_backup.is_empty();
+        // An earlier format level never tells logs from saves, and a log must stay readable.
+        let has_purposes = tree.format_level.allows(Feature::WritersAtBackup);
         let purpose_of = |inode| match tree.open_at_backup.get(&inode) {
             Some(&purpose) => purpose,
             None if has_purposes => Purpose::Save,
@@ -57,27 +61,50 @@ impl BackupTime {
         let owned = tree.writers.iter().map(|&(inode, _)| inode).filter(|it| tree.write_epochs[it].owned);
         let saves = tree.open_at_backup.iter().filter(|it| *it.1 == Purpose::Save).map(|(&inode, _)| inode);
         let written = owned.chain(saves).map(|inode| (inode, purpose_of(inode))).collect();
-        Self { latest, open, written, predates_records: !tree.format_level.allows(Feature::Doubts) }
+        let lacks_list = has_purposes && tree.open_at_backup.is_empty();
+        let untrimmed = tree.inodes.iter().filter(|&(inode, file)| {
+            lacks_list && (file.record.is_restored() || tree.taint(inode) != Taint::Clean)
+        });
+        Self {
+            untrimmed: untrimmed.map(|(inode, _)| inode).collect(),
+            latest,
+            open,
+            written,
+            lacks_list,
+            predates_records: !tree.format_level.allows(Feature::Doubts),
+        }
     }
 
-    /// Whether the chunk has bytes that its file lacks, although that file was being written at the backup.
+    /// Whether the chunk has bytes that its file lacks, although that file was being written at the backup, or may have been.
     pub fn shows_unfinished(&self, tree: &Tree, copy: &ChunkCopy) -> bool {
         let ChunkId { inode, generation, index } = copy.chunk;
-        if !self.written.contains_key(&inode) || copy.chunk.is_fence() {
+        let was_written = self.written.contains_key(&inode);
+        if !(was_written || self.lacks_list) || copy.chunk.is_fence() {
             return false;
         }
         let Some(file) = tree.inodes.get(&inode) else { return false };
-        if file.layout.place(index).is_some_and(|place| place.generation == generation) {
-            // A frozen chunk keeps what a truncation has cut off.
-            generation >= tree.frozen_below(inode)
-                && copy.length > FilePart::of(file.record.size, index, false).length
-        } else {
-            generation >= self.open.get(&inode).map_or(self.latest.0 + 1, |it| it.0) && copy.length > 0
+        let place = file.layout.place(index);
+        let is_longer = copy.length > FilePart::of(file.record.size, index, false).length;
+        if place.is_some_and(|place| place.generation == generation) {
+            // A frozen chunk keeps what a truncation has cut off. Any other loses that before it grows.
+            let is_trimmed = !self.untrimmed.contains(&inode)
+                || copy.in_place_change.is_some_and(|change| self.is_later(inode, change));
+            return generation >= tree.frozen_below(inode) && is_longer && (was_written || is_trimmed);
         }
+        let is_later = generation >= self.open.get(&inode).map_or(self.latest.0 + 1, |it| it.0);
+        // No descriptor can write after a restore, so a later era's chunk is another save's.
+        let may_continue = Era::of_epoch(Epoch(generation)) <= Era::of_epoch(self.latest);
+        is_later && copy.length > 0 && (was_written || may_continue && (is_longer || place.is_none()))
+    }
+
+    /// Whether this change to a chunk of the file may have come after the backup.
+    fn is_later(&self, inode: InodeId, change: InPlaceChange) -> bool {
+        let (InPlaceChange::Cut(epoch) | InPlaceChange::Overwritten(epoch)) = change;
+        epoch > self.latest || self.open.get(&inode) == Some(&epoch)
     }
 
     pub fn is_log(&self, unfinished: InodeId) -> bool {
-        self.written[&unfinished] == Purpose::Log
+        self.written.get(&unfinished) == Some(&Purpose::Log)
     }
 
     /// For a chunk that the tree names. `change` is its last change in place.
@@ -88,12 +115,12 @@ impl BackupTime {
         copy: &ChunkCopy,
         change: InPlaceChange,
     ) -> Option<Damage> {
-        let (chunk, InPlaceChange::Cut(epoch) | InPlaceChange::Overwritten(epoch)) = (copy.chunk, change);
+        let chunk = copy.chunk;
         let file = tree.inodes.get(&chunk.inode)?;
         // Nobody changes a frozen chunk. Any other chunk that a layout names belongs to a live file.
         let may_have_changed = file.layout.place(chunk.index)?.generation == chunk.generation
             && chunk.generation >= tree.frozen_below(chunk.inode)
-            && (epoch > self.latest || self.open.get(&chunk.inode) == Some(&epoch));
+            && self.is_later(chunk.inode, change);
         let start = chunk.index * u64::from(CHUNK_BYTES);
         let length = FilePart::of(file.record.size, chunk.index, false).length;
         let is_overwritten =

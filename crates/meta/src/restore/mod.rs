@@ -48,6 +48,7 @@ pub struct Image {
     /// The lineage ID and the latest epoch, from the first page.
     origin: Option<(u64, Epoch)>,
     is_empty: bool,
+    is_copy_of_store: bool,
 }
 
 /// The result of restoring one volume.
@@ -59,6 +60,7 @@ pub struct Restored {
 }
 
 /// Passes the pages of a backup of `volume` to `take`, reading them from a store that no meta server uses.
+/// The first page has no segment, which tells a restore that no leader took part.
 pub async fn read_store(
     store: &Store,
     volume: VolumeId,
@@ -72,6 +74,7 @@ pub async fn read_store(
     let tree = reader.into_tree();
     let runs = tree.inodes.iter().flat_map(|(_, file)| file.layout.runs());
     let (epoch, mut next) = (Epoch(runs.map(|run| run.generation).fold(latest, u64::max)), Some(0));
+    take(BackupPage { lineage_id, epoch, segments: Vec::new(), next })?;
     while let Some(from) = next {
         let Page { segments, next: after } = read_page(&role, from).await;
         next = after;
@@ -93,6 +96,7 @@ impl Image {
 
     /// Replays the next page. Pages must be added in order.
     pub fn add(&mut self, page: &BackupPage) -> Result<()> {
+        self.is_copy_of_store |= self.origin.is_none() && page.segments.is_empty();
         self.origin.get_or_insert((page.lineage_id, page.epoch));
         page.segments.iter().try_for_each(|segment| self.reader.read(segment))
     }
@@ -142,6 +146,10 @@ impl Image {
         fence(&lineage_guard, era, lineage_id).await?;
 
         let mut tree = self.reader.into_tree();
+        if self.is_copy_of_store {
+            // Any list is that of another backup, which was running or had failed.
+            tree.open_at_backup.clear();
+        }
         let backup = BackupTime::of(&tree, epoch);
         tree.format_level = tree.format_level.max(format_level(&lineage_guard).await?);
         begin_anew(&mut tree, era);

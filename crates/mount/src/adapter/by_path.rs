@@ -13,7 +13,7 @@ use crate::fuse::caller::SystemCall;
 use crate::fuse::{Request, caller};
 
 /// A call that has waited through an outage for a directory's lock, with no request, makes its next one within this time.
-const MAX_WAIT_IN_KERNEL: Duration = Duration::from_secs(10);
+pub(super) const MAX_WAIT_IN_KERNEL: Duration = Duration::from_secs(10);
 
 impl Adapter {
     /// Runs `serve` for a request that may lead to a change.
@@ -58,6 +58,9 @@ impl Adapter {
         if header.opcode == READDIR {
             // Since it opened the directory, the thread may have waited in the kernel behind another's change.
             self.note_if_outdated(header, self.trails.call_began_by(header.pid), false);
+        }
+        if matches!(header.opcode, OPEN | CREATE) {
+            self.note_if_outdated_behind_lock(header);
         }
         if matches!(header.opcode, FLUSH | READDIR) {
             self.trails.record_change(header.pid, false);

@@ -199,7 +199,7 @@ impl Adapter {
             awaited_roots: Default::default(),
             lookup_runs: LookupRuns::default(),
             trails: Trails::default(),
-            outdated_threads: Default::default(),
+            outdated_threads: outdated::OutdatedThreads::restore(&records)?,
             permits: Permits::default(),
             inspections: Inspections::default(),
             directory_waits: Inspections::default(),
@@ -439,7 +439,7 @@ impl Adapter {
         }
         if found.kind == Kind::Directory {
             self.lookup_runs.begin(header.pid);
-            self.trails.record_directory_check(header.pid, began);
+            self.trails.record_directory_check(header.pid, inode, began);
         }
         self.note_stat(node, header);
         self.end_retry_after_getattr(header, &found);

@@ -35,6 +35,7 @@ pub const READ_SEAM: Kind = Kind(130);
 /// Only release 0.3.0 writes these, and they are of no use to a successor.
 pub const FINISHED_COPY: Kind = Kind(62);
 pub const DISCARD: Kind = Kind(100);
+pub const OUTDATED_THREAD: Kind = Kind(173);
 /// The remaining kinds are written only for a planned handover.
 pub const PAGE_COPIES: Kind = Kind(30);
 pub const WATCH: Kind = Kind(31);

@@ -29,6 +29,10 @@ struct Trail {
     /// The newest first, each with whether it found a symbolic link.
     steps: VecDeque<(Step, bool)>,
     directory_checked_at: Option<Moment>,
+    /// The directory of that check, if the thread has found no name since.
+    checked_directory: Option<InodeId>,
+    /// The check before that one, if it was of the same directory, and no name was found in between.
+    repeated_check: Option<(InodeId, Moment)>,
     /// When the first of its requests began.
     began: Option<Moment>,
     /// This process has served a change of the thread's, or has made it start again, so its later walks are whole.
@@ -53,18 +57,26 @@ impl Generations {
 impl Trails {
     pub fn record(&self, thread: u32, step: Step, is_symlink: bool) {
         let mut generations = self.0.lock();
-        let Trail { steps, began, .. } = generations.renew(thread);
+        let Trail { steps, began, checked_directory, .. } = generations.renew(thread);
+        *checked_directory = None;
         began.get_or_insert(step.asked_at);
         steps.truncate(MAX_STEPS - 1);
         steps.push_front((step, is_symlink));
     }
 
     /// For a directory's `GETATTR`.
-    pub fn record_directory_check(&self, thread: u32, began: Moment) {
+    pub fn record_directory_check(&self, thread: u32, directory: InodeId, began: Moment) {
         let mut generations = self.0.lock();
         let trail = generations.renew(thread);
         trail.began.get_or_insert(began);
-        trail.directory_checked_at = Some(began);
+        let same = trail.checked_directory.replace(directory).filter(|&earlier| earlier == directory);
+        trail.repeated_check = same.zip(trail.directory_checked_at.replace(began));
+    }
+
+    /// If the thread's last two checks were of one directory: that directory, and when the first began. An `open` with `O_CREAT`
+    /// checks it again once it has the directory's lock. But the first check may also be the end of an earlier call.
+    pub fn repeated_check(&self, thread: u32) -> Option<(InodeId, Moment)> {
+        self.0.lock().get(thread)?.repeated_check
     }
 
     /// A time at which the thread's call had begun, given that it now looks a name up, or changes one. The kernel checks the
