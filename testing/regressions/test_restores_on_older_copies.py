@@ -3,9 +3,20 @@
 import os
 import signal
 
-from harness import Lab, in_thread, known_issue, read_file, wait_until, write_file
-from harness.older_copies import OTHERS, expect_contents, expect_contents_or_error, lose, lose_for_a_while
-from test_lasting_losses import restore
+import pytest
+from harness import Lab, attempt, expect, in_thread, read_file, wait_until, write_file
+from harness.older_copies import (
+    OTHERS,
+    bring_back_diverged,
+    diverge,
+    expect_contents,
+    expect_contents_or_error,
+    expect_error,
+    is_io_error,
+    lose,
+    lose_for_a_while,
+)
+from test_lasting_losses import restore, sync
 from test_restores import back_up
 
 
@@ -53,16 +64,50 @@ def test_an_unfinished_write_on_a_server_that_returns_after_a_restore_takes_no_e
     expect_contents(lab.path(2, "file"), old)
 
 
-@known_issue("merge-after-a-restore-changes-restored-files")
-def test_drives_that_return_after_a_restore_do_not_change_the_restored_files(lab: Lab) -> None:
+@pytest.mark.parametrize("merge", ["automatic", "ordered"])
+def test_drives_that_return_after_a_restore_do_not_change_the_restored_files(lab: Lab, merge: str) -> None:
+    def change_files() -> None:
+        write_file(lab.path(0, "file"), b"new", 0)
+        os.truncate(lab.path(0, "sparse"), 101)
+        os.truncate(lab.path(0, "sparse"), 200)
+        write_file(lab.path(0, "log"), b"more", 3)
+
     lab.up(mounts=3)
-    write_file(lab.path(0, "file"), b"old")
-    assert read_file(lab.path(1, "file")) == b"old"
+    for name, offset in {"file": 0, "sparse": 100, "log": 0, "idle": 0}.items():
+        write_file(lab.path(0, name), b"old", offset)
+        assert read_file(lab.path(1, name), offset) == b"old"
     back_up(lab)
-    lose_for_a_while(lab, lambda: write_file(lab.path(0, "file"), b"new", 0))
+    lose_for_a_while(lab, change_files)
     wait_until(lambda: not lab.status()["unavailable"], "the older copies serve", 60)
     restore(lab)
+    # This host keeps meta's verdicts.
     expect_contents_or_error(lab.path(1, "file"), b"old")
-    lab.each("start", *OTHERS)
-    wait_until(lambda: len(lab.members("file")) == 3, "the copies have been merged", 60)
+    attempt(sync, lab.path(1, "file"))
+    if merge == "ordered":
+        diverge(lab, "file")
+        bring_back_diverged(lab, "file", *OTHERS)
+    else:
+        lab.each("start", *OTHERS)
+
+    def are_merged() -> bool:
+        lab.admin("lost-writes", "--merge", check=False)
+        return all(set(OTHERS) & set(lab.members(name)) for name in ("file", "sparse"))
+
+    wait_until(are_merged, "the copies have been merged", 60)
     expect_contents_or_error(lab.path(2, "file"), b"old")
+    expect_contents_or_error(lab.path(2, "sparse"), b"old", 100)
+
+    def is_refused_on_the_first_host() -> bool:
+        found = attempt(read_file, lab.path(1, "file"))
+        expect(found != b"new", "the first host reads the later bytes")
+        return is_io_error(found)
+
+    wait_until(is_refused_on_the_first_host, "it has heard of the merge", 60)
+    expect(is_io_error(attempt(sync, lab.path(1, "file"))), "the changed file syncs cleanly")
+    lab.kill("meta-0")
+    lab.do("start", "meta-0")
+    for name in ("log", "idle"):
+        expect_contents(lab.path(2, name), b"old")
+    expect_error(lab.path(2, "file"))
+    lab.admin("accept", "--path", "/file")
+    expect_contents(lab.path(2, "file"), b"new")

@@ -54,11 +54,11 @@ pub enum Subject {
     Settled(ChunkId),
 }
 
-/// The version of the chain for which each subject was found clear. That holds until the chain's next rollback.
+/// The version of the chain for which each subject was found clear. That holds until the chain's next rollback or merge.
 pub type Cleared = HashMap<(ChainId, Subject), (Era, ChainVersion)>;
 
 impl ChunkClient {
-    /// Rises whenever this client learns of a rollback.
+    /// Rises whenever this client learns of a rollback or a merge.
     pub fn rollbacks_seen(&self) -> u64 {
         self.0.table.view().rollbacks_seen
     }
@@ -220,7 +220,9 @@ fn verdict(shared: &Shared, query: DoubtQuery, deadline: Deadline<'_>) -> Result
     let (volume, chunk) = (Subject::Volume(VolumeId::of(query.chunk.inode)), Subject::Chunk(query.chunk));
     let era = arbiter.era(VolumeId::of(query.chunk.inode));
     let holds = |&(given_in, given_for): &(Era, ChainVersion)| {
-        given_in == era && (rollback..=query.version).contains(&given_for)
+        given_in == era
+            && (rollback..=query.version).contains(&given_for)
+            && !query.version.outdates_caches_from(given_for)
     };
     let is_cleared = |subject| shared.cleared.read().get(&(query.chain, subject)).is_some_and(holds);
     let mut backoff = Backoff::default();

@@ -123,10 +123,11 @@ impl View {
             return;
         }
         *self.by_copies.entry(row.copies()).or_default() += 1;
-        if let Some(rollback) = row.version().last_rollback() {
+        if row.version().last_rollback().is_some() {
             let known = self.rolled_back.insert(id, row.version());
-            self.rollbacks_seen += u64::from(known < Some(rollback));
-            self.outdated.extend(row.version().outdates_caches_from(known.unwrap_or_default()).then_some(id));
+            let has_leapt = row.version().outdates_caches_from(known.unwrap_or_default());
+            self.rollbacks_seen += u64::from(has_leapt);
+            self.outdated.extend(has_leapt.then_some(id));
         }
         self.abandoned.extend(row.is_abandoned().then_some(id));
         match row.withholds_reads() {

@@ -112,6 +112,8 @@ pub enum Feature {
     LocksOfOneClient,
     /// Meta stores which files are open for writing during a backup. An earlier release cannot read that record.
     WritersAtBackup,
+    /// Meta stores which chains had copies away at a restore. An earlier release cannot read that record.
+    AwaitedMerges,
     /// The manager stores many drives' commit sequences in one record. An earlier manager cannot read it.
     CommitSequencesTogether,
     /// Meta stores when a volume last lost bytes. An earlier release cannot read that record.
@@ -138,7 +140,7 @@ impl Feature {
             Self::SessionAddresses | Self::SnapshotOmissions => FormatLevel(7),
             Self::NamesOfLeftOutFiles => FormatLevel(8),
             Self::StoredFlaws => FormatLevel(8),
-            Self::WritersAtBackup => FormatLevel(8),
+            Self::WritersAtBackup | Self::AwaitedMerges => FormatLevel(8),
             Self::CommitSequencesTogether => FormatLevel(8),
             Self::DatedLosses => FormatLevel(8),
             Self::ComparedCopies => FormatLevel(7),

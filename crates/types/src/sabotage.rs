@@ -228,6 +228,10 @@ bugs! {
     VerdictBeforeRollback,
     /// A restored file shows what was written over it after the backup.
     OverwriteSinceBackupServed,
+    /// After a merge, a restored file shows what was written over it by a writer that was at work during the backup.
+    MergedOpenWriteServed,
+    /// Meta judges a restored chunk before it has surveyed a merge.
+    VerdictBeforeSurvey,
     /// A file with a gap still counts as dense, so that the gap reads as lost.
     SparseFileTakenForDense,
     /// A file that has been overwritten still counts as append-only, so that its whole chunks pass for intact.
@@ -360,6 +364,8 @@ impl Bug {
         Self::OpenEpochUndoubted,
         Self::VerdictBeforeRollback,
         Self::OverwriteSinceBackupServed,
+        Self::MergedOpenWriteServed,
+        Self::VerdictBeforeSurvey,
         Self::SparseFileTakenForDense,
         Self::OverwriteTakenForAppend,
         Self::ShortChunkPadded,

@@ -17,7 +17,7 @@ use catena_types::{
 };
 use catena_wire::storage::ChunkCopy;
 
-use crate::tree::{Cause, Change, Doubt, Inode, LastWrite, Purpose, Taint, Tree, WritePattern};
+use crate::tree::{AwaitedMerge, Cause, Change, Doubt, Inode, LastWrite, Purpose, Taint, Tree, WritePattern};
 
 /// A generation that no chunk has, so that reading a chunk bound to it is an error.
 const LOST_GENERATION: u64 = 0;
@@ -101,6 +101,16 @@ impl BackupTime {
     fn is_later(&self, inode: InodeId, change: InPlaceChange) -> bool {
         let (InPlaceChange::Cut(epoch) | InPlaceChange::Overwritten(epoch)) = change;
         epoch > self.latest || self.open.get(&inode) == Some(&epoch)
+    }
+
+    /// Has the volume survey the chain again after any merge that comes later than the version `surveyed`.
+    pub fn await_merge(&self, tree: &mut Tree, era: Era, chain: ChainId, surveyed: ChainVersion) {
+        // If the backup still awaited a merge itself, the time of the earlier backup covers both.
+        let mut merge = tree.awaited_merges.get(&chain).cloned().unwrap_or_else(|| {
+            AwaitedMerge::new(self.latest, self.open.values().copied().collect(), era.first_epoch(), surveyed)
+        });
+        merge.restored_at = era.first_epoch();
+        tree.apply(Change::AwaitedMerge { chain, merge: Some(merge) });
     }
 
     pub fn is_log(&self, unfinished: InodeId) -> bool {

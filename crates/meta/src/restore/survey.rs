@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use catena_chunk_client::{ChunkClient, Deadline, Error};
-use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, Era, InPlaceChange, InodeId};
+use catena_types::{
+    ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, Era, Feature, InPlaceChange, InodeId,
+};
 use catena_wire::manager::{Admin, MAX_CHAINS_ASKED, Request, Response};
 use catena_wire::meta::{Name, VolumeId};
 use catena_wire::storage::ChunkCopy;
@@ -60,6 +62,7 @@ pub async fn record_damage(
     chunks: &ChunkClient,
 ) -> Result<Vec<Name>> {
     shut_out_late_copies(guard.volume, era, chunks).context(MUST_REPEAT)?;
+    await_merges(tree, (backup, era), guard, chunks).await?;
     learn_rollbacks(tree, era, guard, chunks).await?;
     let mut contents = Contents::default();
     contents.add_sizes(tree);
@@ -82,10 +85,17 @@ pub async fn record_damage(
     super::record_dropped(tree, era, saves);
     let chains = BTreeSet::from_iter(changed.iter().filter(|it| it.is_overwritten).map(|it| it.chain));
     for chains in Vec::from_iter(chains).chunks(MAX_CHAINS_ASKED) {
-        let order = Request::Admin(Admin::AnnounceDoubts(versions(guard, chains).await?));
-        ensure!(guard.ask(&order).await? == Response::Done, UNKNOWN_ANSWER);
-        for (chain, version) in versions(guard, chains).await? {
-            open_doubt(tree, era, chain, version.last_rollback().context(UNKNOWN_ANSWER)?);
+        let before = versions(guard, chains).await?;
+        announce(guard, before.clone()).await?;
+        for ((chain, version), (_, before)) in versions(guard, chains).await?.into_iter().zip(before) {
+            let announced = version.last_rollback().context(UNKNOWN_ANSWER)?;
+            open_doubt(tree, era, chain, announced);
+            // That leap is no merge.
+            if tree.unsurveyed_merge(chain, before).is_none()
+                && let Some(merge) = tree.awaited_merges.get_mut(&chain)
+            {
+                merge.surveyed = announced;
+            }
         }
     }
     if changed.iter().any(|it| it.is_overwritten) {
@@ -97,6 +107,45 @@ pub async fn record_damage(
     let cut = tree.chunks_with_lost_bytes().into_iter().map(row(true));
     tree.record_lost_chunks(&cut.chain(missing.into_iter().map(row(false))).collect());
     Ok(paths)
+}
+
+/// Call before the survey. Has the volume watch the chains that may yet merge a copy which the survey cannot see.
+async fn await_merges(
+    tree: &mut Tree,
+    (backup, era): (&BackupTime, Era),
+    guard: &LineageGuard<'_>,
+    chunks: &ChunkClient,
+) -> Result<()> {
+    if !tree.format_level.allows(Feature::AwaitedMerges) {
+        return Ok(());
+    }
+    let known = (0..chunks.chain_count()).filter_map(|id| chunks.chain(ChainId(id)));
+    let lacking = BTreeSet::from_iter(known.filter(|it| !it.unreconciled.is_empty()).map(|it| it.id));
+    let rolled_back = chunks.rolled_back_chains().into_iter().map(|(chain, _)| chain);
+    let chains = BTreeSet::from_iter(rolled_back.chain(lacking.iter().copied()));
+    for chains in Vec::from_iter(chains).chunks(MAX_CHAINS_ASKED) {
+        // A chain announces its merges only after a first leap.
+        let mut unannounced = versions(guard, chains).await?;
+        unannounced.retain(|(_, version)| version.last_rollback().is_none());
+        if !unannounced.is_empty() {
+            announce(guard, unannounced).await?;
+        }
+        for ChainRollbacks { chain, version, newer_copies_before, .. } in rollbacks(guard, chains).await? {
+            if newer_copies_before > ChainVersion::default() || lacking.contains(&chain) {
+                backup.await_merge(tree, era, chain, version);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Has each chain leap beyond the given version, so that hosts ask meta about its chunks.
+async fn announce(guard: &LineageGuard<'_>, chains: Vec<(ChainId, ChainVersion)>) -> Result<()> {
+    ensure!(
+        guard.ask(&Request::Admin(Admin::AnnounceDoubts(chains))).await? == Response::Done,
+        UNKNOWN_ANSWER
+    );
+    Ok(())
 }
 
 /// Opens the doubts of the rollbacks since the backup, so that the survey lists their files too.

@@ -11,6 +11,7 @@ mod inodes;
 mod leftovers;
 mod lost_chunks;
 mod members;
+mod merges;
 mod names;
 mod paths;
 mod queries;
@@ -27,12 +28,13 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
-use catena_types::{ChunkId, ClientId, FormatLevel, InodeId, Layout};
+use catena_types::{ChainId, ChunkId, ClientId, FormatLevel, InodeId, Layout};
 use catena_wire::meta::{Lock, LostChunk, Name, Proposal, Quota, Serial, VolumeId};
 pub use doubts::{Cause, ChainDoubts, Doubt, Doubts};
 use frozen::FrozenChunks;
 pub use inodes::Inodes;
 pub use members::{MemberPage, MemberSet};
+pub use merges::AwaitedMerge;
 use names::Names;
 pub use names::digest;
 pub use paths::Contents;
@@ -106,6 +108,7 @@ pub struct Tree {
     pub backups: Backups,
     /// The files that were open for writing when the latest backup reached the log's end, and the root. Empty once that is complete.
     pub open_at_backup: BTreeMap<InodeId, Purpose>,
+    pub awaited_merges: BTreeMap<ChainId, AwaitedMerge>,
     /// By their first chunk. No two rows overlap.
     pub replaced: BTreeMap<ChunkId, Replaced>,
     /// With how many backups had been completed by then.
@@ -260,6 +263,7 @@ impl Tree {
             }
             Change::Doubts { chain, doubts } => self.doubts.set(chain, doubts),
             Change::OpenAtBackup { inode, purpose } => set(&mut self.open_at_backup, inode, purpose),
+            Change::AwaitedMerge { chain, merge } => set(&mut self.awaited_merges, chain, merge),
             Change::LatestLoss(loss) => self.latest_loss = Some(loss),
             Change::Backups(backups) => self.set_backups(backups),
             Change::Replaced { first, replaced } => self.set_replaced(first, replaced),

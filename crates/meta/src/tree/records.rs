@@ -11,7 +11,7 @@ use catena_wire::meta::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ChainDoubts, LastWrite, MemberPage, WriteHistory};
+use super::{AwaitedMerge, ChainDoubts, LastWrite, MemberPage, WriteHistory};
 
 /// An inode's attributes: everything but its layout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -446,6 +446,8 @@ pub enum Change {
     ShortMembers { id: u64, files: Option<Vec<InodeId>> },
     /// Needs `Feature::StoredFlaws`.
     LossExtent { inode: InodeId, extent: Option<LossExtent> },
+    /// Needs `Feature::AwaitedMerges`.
+    AwaitedMerge { chain: ChainId, merge: Option<AwaitedMerge> },
 }
 
 /// When a volume last learned that files lack bytes.

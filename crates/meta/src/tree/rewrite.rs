@@ -213,6 +213,9 @@ fn small_tables(tree: &Tree) -> Vec<Change> {
     for (&inode, &purpose) in &tree.open_at_backup {
         changes.push(Change::OpenAtBackup { inode, purpose: Some(purpose) });
     }
+    for (&chain, merge) in &tree.awaited_merges {
+        changes.push(Change::AwaitedMerge { chain, merge: Some(merge.clone()) });
+    }
     for (&inode, flaw) in &tree.flaws {
         changes.push(Change::Flaw { inode, flaw: Some(flaw.clone()) });
     }

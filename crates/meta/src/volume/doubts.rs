@@ -12,12 +12,13 @@ use std::time::Duration;
 use catena_types::sabotage::Bug;
 use catena_types::{ChainId, ChainRollbacks, ChainVersion, ChunkId, Epoch, InodeId, Moment};
 use catena_wire::meta::{DoubtQuery, Error, Unsynced, Verdict};
+use catena_wire::storage::ChunkCopy;
 
 use super::Volume;
 use super::inspections::Inspections;
 use super::leases::Right;
 use crate::restore::STORAGE_LEASE_ENDS_AFTER;
-use crate::tree::{Cause, Change, Doubt};
+use crate::tree::{AwaitedMerge, Cause, Change, Doubt};
 
 /// The most inodes and chains that a review looks at in one tick, give or take one file's.
 const REVIEW_STEP: usize = 10_000;
@@ -78,15 +79,41 @@ impl Volume {
     /// The reply must wait until every change so far is durable.
     pub fn judge(&self, query: DoubtQuery) -> Result<Verdict, Error> {
         let DoubtQuery { chain, version, chunk, is_exact } = query;
+        let merge = self.tree.unsurveyed_merge(chain, version);
         match self.tree.verdict(chain, chunk) {
             _ if !self.tree.doubts.knows(chain, version) && !Bug::VerdictBeforeRollback.is_on() => {
                 Err(Error::Busy)
             }
             _ if is_exact && self.tree.doubts.is_outdated(chain, version) => Ok(Verdict::Outdated),
+            _ if merge.is_some_and(|it| it.covers(chunk)) => Err(Error::Busy),
+            Verdict::ChainIsClear if merge.is_some() => Ok(Verdict::ChunkIsClear),
             // The rollback may have been undone.
             Verdict::InDoubt { .. } if self.wants_rollbacks(chain, version) => Err(Error::Busy),
             verdict => Ok(verdict),
         }
+    }
+
+    /// Takes in a survey of a chain that has reached `version`. `is_last` says that no copy is left to merge.
+    pub fn end_merge_survey(
+        &mut self,
+        chain: ChainId,
+        version: ChainVersion,
+        changed: &[ChunkCopy],
+        is_last: bool,
+    ) {
+        let Some(mut merge) = self.tree.awaited_merges.get(&chain).cloned() else { return };
+        let (before, noticed) = (version.last_rollback().unwrap_or_default(), self.next_epoch());
+        for change in self.tree.doubts_after_merge(chain, changed, before, noticed) {
+            self.change(change);
+            (self.doubt_state.review, self.doubt_state.next_review) = (None, self.now.moment);
+        }
+        merge.surveyed = merge.surveyed.max(version);
+        self.change(Change::AwaitedMerge { chain, merge: (!is_last).then_some(merge) });
+    }
+
+    /// The chains that may yet merge changes into restored chunks.
+    pub fn awaited_merges(&self) -> &BTreeMap<ChainId, AwaitedMerge> {
+        &self.tree.awaited_merges
     }
 
     /// Lets the chunks that these inodes created be used as they are, in spite of the doubts up to `noticed`. A job that

@@ -69,7 +69,9 @@ impl Volume {
         rollbacks: &[(ChainId, ChainVersion)],
         is_for_own_writes: bool,
     ) -> Attempt<Reply> {
-        let unknown = rollbacks.iter().filter(|&&(chain, version)| !self.tree.doubts.knows(chain, version));
+        let unknown = rollbacks.iter().filter(|&&(chain, version)| {
+            !self.tree.doubts.knows(chain, version) || self.tree.unsurveyed_merge(chain, version).is_some()
+        });
         let unknown = BTreeSet::from_iter(unknown.map(|&(chain, _)| chain));
         if !unknown.is_empty()
             && self

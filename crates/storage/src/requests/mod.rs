@@ -74,7 +74,8 @@ impl LaneHandler for Server {
                     .list(&lane.peer(), route, after, limit)
                     .map_or_else(Response::Refused, Response::Listed),
             ),
-            Request::Inspect { route, after, reads_data } if role == Role::Admin => {
+            // Meta surveys a chain after a merge. Without the data, that tells it little more than a listing.
+            Request::Inspect { route, after, reads_data } if role == Role::Admin || role == Role::Server && !reads_data => {
                 let handle = self.route(route).ok_or(Refusal::Unavailable);
                 let page = handle.and_then(|handle| {
                     let _admitted = self.admit_reader(&handle.target, &lane.peer())?;

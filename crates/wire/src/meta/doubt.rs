@@ -27,7 +27,7 @@ impl DoubtQuery {
 /// The answer to a [`DoubtQuery`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// None of the volume's chunks on the chain is in doubt. That holds until the chain's next rollback.
+    /// None of the volume's chunks on the chain is in doubt. That holds until the chain's next rollback or merge.
     ChainIsClear,
     /// The same, for this chunk only.
     ChunkIsClear,

@@ -8,6 +8,7 @@ use catena_types::{ChainRollbacks, ChainVersion, ChunkId, Epoch, Era, FilePart, 
 use super::*;
 use crate::restore::begin_anew;
 use crate::restore::damage::{BackupTime, Damage, open_doubt};
+use crate::tree::Change;
 
 const CHAINS: [ChainId; 4] = [ChainId(0), ChainId(1), ChainId(2), ChainId(3)];
 
@@ -48,6 +49,7 @@ impl World {
             return self.doubts.past = Some(past).filter(|past| past.tree.writes_recorded_from.is_some());
         };
         check_restore(&past, &self.chains);
+        check_merge_after_restore(&past, &self.chains);
         check_lost_appends(self.standby.tree(), &past.chains, &self.chains);
         let doubts = &mut self.doubts;
         doubts.version = doubts.version.next_rollback();
@@ -136,9 +138,36 @@ fn check_restore(backup: &Past, chains: &Chains) {
     });
     Damage::record_all(damage.collect(), &mut tree, era);
     CHAINS.into_iter().for_each(|chain| open_doubt(&mut tree, era, chain, ChainVersion(1).next_rollback()));
-    for stored @ (chain, chunk) in left {
+    check_restored_bytes(&tree, ChainVersion(1).next_rollback(), backup, chains);
+}
+
+/// The same if the restore sees only copies that are as old as the backup, and the later ones are merged afterwards.
+fn check_merge_after_restore(backup: &Past, chains: &Chains) {
+    let (mut tree, era) = (backup.tree.clone(), Era::default().next().unwrap());
+    let (time, rollback) = (BackupTime::of(&tree, backup.epoch), ChainVersion(1).next_rollback());
+    let merged = ChainVersion(rollback.0 + 1).announcing_merge();
+    begin_anew(&mut tree, era);
+    CHAINS.into_iter().for_each(|chain| time.await_merge(&mut tree, era, chain, rollback));
+    for chain in CHAINS {
+        check_restored_bytes(&tree, merged, backup, chains);
+        let mut merge = tree.awaited_merges[&chain].clone();
+        let copies = chains.stored().filter(|it| it.0 == chain).map(|it| chains.copy_of(&it));
+        let changed = Vec::from_iter(copies.filter(|copy| merge.has_changed(copy)));
+        for change in tree.doubts_after_merge(chain, &changed, rollback, era.first_epoch()) {
+            tree.apply(change);
+        }
+        merge.surveyed = merged;
+        tree.apply(Change::AwaitedMerge { chain, merge: Some(merge) });
+    }
+    check_restored_bytes(&tree, merged, backup, chains);
+}
+
+/// For reads at this version of the chains.
+fn check_restored_bytes(tree: &Tree, version: ChainVersion, backup: &Past, chains: &Chains) {
+    for stored @ (chain, chunk) in named(tree) {
+        let must_wait = tree.unsurveyed_merge(chain, version).is_some_and(|it| it.covers(chunk));
         let is_in_doubt = matches!(tree.verdict(chain, chunk), Verdict::InDoubt { .. });
-        let file = tree.inodes.get(&chunk.inode).filter(|_| !is_in_doubt);
+        let file = tree.inodes.get(&chunk.inode).filter(|_| !is_in_doubt && !must_wait);
         let (Some(file), Some(then), Some(now)) =
             (file, backup.chains.bytes_of(&stored), chains.bytes_of(&stored))
         else {
