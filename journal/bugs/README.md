@@ -8,14 +8,10 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | Bug | Kind |
 |---|---|
 | [A save whose last write got `EIO` unseen is published](failed-last-write-is-published.md) | lost data |
-| [A backup misses the open files of a host that is cut off](backup-misses-a-silent-hosts-open-files.md) | wrong answer |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [Python: a long write that raises leaves its first bytes in the file](long-refused-write-leaves-its-first-bytes.md) | wrong answer |
-| [Drives that return after a volume's restore change its files](merge-after-a-restore-changes-restored-files.md) | wrong answer |
 | [A merge brings back bytes that were punched after the outage](merge-brings-back-punched-bytes.md) | wrong answer |
-| [A backup by the previous release's command takes every half-written file for a log](older-backup-takes-saves-for-logs.md) | wrong answer |
-| [A half-written file passes for whole after a restore, if a rename has since replaced it](restore-vouches-for-a-replaced-half-file.md) | wrong answer |
 | [Some fixes narrowed a promise](some-fixes-narrowed-a-promise.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
@@ -71,6 +67,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
 | [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
+| [A half-written file passes for whole after a restore, if a rename has since replaced it](restore-vouches-for-a-replaced-half-file.md) | wrong answer |
 | [`lseek` can show a size before other hosts have it](seek-shows-a-size-before-other-hosts-have-it.md) | wrong answer |
 | [A read that was slow to submit tore a chunk, or ended where the file never did](slow-submission-was-taken-for-finished.md) | wrong answer |
 | [One client can use up the servers' memory, and delay other clients](one-client-can-overload-the-servers.md) | security |
@@ -366,6 +363,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An asynchronous read beside an append can end inside a record](asynchronous-read-ends-inside-a-record.md) | wrong answer |
 | [An asynchronous read mixed two versions of a chunk at a remount or a crash](asynchronous-read-was-torn-at-a-takeover.md) | wrong answer |
 | [An asynchronous write was taken for part of a later append](asynchronous-write-was-taken-for-a-later-append.md) | wrong answer |
+| [A backup misses the open files of a host that is cut off](backup-misses-a-silent-hosts-open-files.md) | wrong answer |
 | [A slice of a file that was sized first changed neither `mtime` nor `ctime`](buffered-slice-leaves-the-times-unchanged.md) | wrong answer |
 | [A busy host said that a lock was held after its last close](busy-host-kept-a-closed-lock.md) | wrong answer |
 | [Bytes that `pread` had just returned lay past the end of the file](bytes-just-read-lay-past-the-end.md) | wrong answer |
@@ -437,6 +435,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Mappings, `sendfile` and `splice` lagged behind another host's synced write](mapping-lags-behind-another-hosts-write.md) | wrong answer |
 | [On Linux 6.6 to 6.12, a mapping could miss its own host's `pwrite`](mapping-misses-its-own-hosts-write-on-older-kernels.md) | wrong answer |
 | [A mapping stays stale on a cut-off host whose mount can start no thread](mapping-stays-stale-without-threads.md) | wrong answer |
+| [Drives that return after a volume's restore change its files](merge-after-a-restore-changes-restored-files.md) | wrong answer |
 | [After a merge, a snapshot's open files keep their old bytes](merge-leaves-snapshot-pages.md) | wrong answer |
 | [After a crash or an upgrade, the mount can write to a reader's memory outside its buffers](mount-writes-to-a-readers-memory.md) | wrong answer |
 | [A move between volumes can drop a change of owner or of extended attributes](move-between-volumes-drops-a-change-of-owner.md) | wrong answer |
@@ -445,6 +444,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A repair took an old block that only had the same checksum](old-block-with-the-same-checksum-was-served.md) | wrong answer |
 | [An old copy that is ahead of the other members hides the rollback](old-copy-that-is-ahead-hides-a-rollback.md) | wrong answer |
 | [An older release's `catena trust` made a cluster serve old bytes](old-trust-command-vouches-for-drives.md) | wrong answer |
+| [A backup by the previous release's command takes every half-written file for a log](older-backup-takes-saves-for-logs.md) | wrong answer |
 | [A host's own append lay past a false end of file](overtaken-append-was-hidden-from-its-host.md) | wrong answer |
 | [An overwrite that outlasts its lease keeps the old times](overwrite-across-a-lost-lease-keeps-the-old-times.md) | wrong answer |
 | [`getcwd` gives `ENOENT` after a rename on its own host](own-rename-beside-a-lookup-breaks-getcwd.md) | wrong answer |

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 
+import pytest
 from harness import (
     CHUNK,
     MIB,
@@ -58,32 +59,51 @@ def expect_restore_to_report(lab: Lab, name: str) -> None:
     )
 
 
-@known_issue("restore-vouches-for-a-replaced-half-file")
 def test_a_half_written_file_that_a_rename_has_since_replaced_does_not_pass_for_whole(lab: Lab) -> None:
     lab.up()
     file = begin_save(lab, "checkpoint")
     back_up(lab)
     read_file(lab.path(1, "checkpoint"))  # The later chunks get another generation.
     finish_save(file)
-    replace(lab, "checkpoint", 2)
-    eventually(lambda: stored_bytes(lab) < COPIES * 2 * CHUNK, 60)
+    # With two later chunks, the rename frees at least one.
+    write_file(lab.path(0, "checkpoint"), b"c" * CHUNK, 2 * CHUNK)
+    replace(lab, "checkpoint", 3)
+    wait_until(lambda: stored_bytes(lab) < COPIES * 3 * CHUNK, "meta deletes what it does not keep", 60)
+    lab.kill("meta-0")  # A new leader sweeps soon.
+    lab.do("start", "meta-0")
+    eventually(lambda: stored_bytes(lab) < COPIES * 2 * CHUNK, 5)
     expect_restore_to_report(lab, "checkpoint")
 
 
-@known_issue("backup-misses-a-silent-hosts-open-files")
-def test_a_file_whose_writer_was_cut_off_at_the_backup_does_not_pass_for_whole(lab: Lab) -> None:
+@known_issue("restore-vouches-for-a-replaced-half-file")
+def test_a_file_that_was_empty_at_the_backup_and_has_been_deleted_does_not_pass_for_whole(lab: Lab) -> None:
+    lab.up()
+    file = os.open(lab.path(0, "checkpoint"), os.O_WRONLY | os.O_CREAT)
+    back_up(lab)
+    finish_save(file)
+    wait_until(lambda: stored_bytes(lab) >= COPIES * CHUNK, "the drives report the file")
+    lab.path(0, "checkpoint").unlink()
+    wait_until(lambda: stored_bytes(lab) < CHUNK, "meta deletes its chunk", 60)
+    expect_restore_to_report(lab, "checkpoint")
+
+
+@pytest.mark.parametrize("leader", ["same", "new"])
+def test_a_file_whose_writer_was_cut_off_at_the_backup_does_not_pass_for_whole(lab: Lab, leader: str) -> None:
     lab.up()
     file = begin_save(lab, "checkpoint")
     read_file(lab.path(1, "checkpoint"))  # The file has no owner now.
     lab.do("cut", "mount-0")
     wait_until(lambda: "session has expired" in lab.log("meta-0"), "the host's lease ends")
+    if leader == "new":
+        lab.kill("meta-0")
+        lab.do("start", "meta-0")
+        write_file(lab.path(1, "other"), b"")
     back_up(lab)
     lab.do("heal", "mount-0")
     finish_save(file)
     expect_restore_to_report(lab, "checkpoint")
 
 
-@known_issue("older-backup-takes-saves-for-logs")
 def test_a_half_written_file_in_an_older_commands_backup_is_not_published(lab: Lab) -> None:
     new = lab.use_previous_release()
     old, lab.binary = lab.binary, new

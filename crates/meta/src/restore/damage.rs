@@ -29,8 +29,10 @@ pub struct BackupTime {
     open: BTreeMap<InodeId, Epoch>,
     /// The files that had an owner, and the saves that were open. The writers of a shared log lose only what a restore always loses.
     written: BTreeMap<InodeId, Purpose>,
-    /// No leader has listed the open files, as in a copy of a store. So any file that has grown since may be a save that was open.
+    /// No leader has listed all the open files, as in a copy of a store. So any file that has grown since may be a save that was open.
     lacks_list: bool,
+    /// The files that are known to have been logs.
+    logs: BTreeSet<InodeId>,
     /// The files whose last chunk may have had bytes past their size, as after a truncation.
     untrimmed: BTreeSet<InodeId>,
     /// Storage servers that record no changes in place may have run since.
@@ -61,7 +63,8 @@ impl BackupTime {
         let owned = tree.writers.iter().map(|&(inode, _)| inode).filter(|it| tree.write_epochs[it].owned);
         let saves = tree.open_at_backup.iter().filter(|it| *it.1 == Purpose::Save).map(|(&inode, _)| inode);
         let written = owned.chain(saves).map(|inode| (inode, purpose_of(inode))).collect();
-        let lacks_list = has_purposes && tree.open_at_backup.is_empty();
+        let lacks_list = has_purposes && !tree.open_at_backup.keys().any(|&inode| tree.is_directory(inode));
+        let logs = tree.open_at_backup.iter().filter(|it| *it.1 == Purpose::Log).map(|it| *it.0).collect();
         let untrimmed = tree.inodes.iter().filter(|&(inode, file)| {
             lacks_list && (file.record.is_restored() || tree.taint(inode) != Taint::Clean)
         });
@@ -71,6 +74,7 @@ impl BackupTime {
             open,
             written,
             lacks_list,
+            logs,
             predates_records: !tree.format_level.allows(Feature::Doubts),
         }
     }
@@ -79,7 +83,7 @@ impl BackupTime {
     pub fn shows_unfinished(&self, tree: &Tree, copy: &ChunkCopy) -> bool {
         let ChunkId { inode, generation, index } = copy.chunk;
         let was_written = self.written.contains_key(&inode);
-        if !(was_written || self.lacks_list) || copy.chunk.is_fence() {
+        if !(was_written || self.lacks_list && !self.logs.contains(&inode)) || copy.chunk.is_fence() {
             return false;
         }
         let Some(file) = tree.inodes.get(&inode) else { return false };

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use catena_types::{ChunkId, InodeId};
+use catena_types::{CHUNK_BYTES, ChunkId, InodeId};
 use catena_wire::meta::Name;
 
 use super::{Backups, Change, Displaced, Replaced, Totals, Tree, include, set_counted};
@@ -67,10 +67,26 @@ impl Tree {
     }
 
     /// The changes that record these chunks as replaced now, if a backup may name them.
-    pub fn replacement(&self, inode: InodeId, generation: u64, mut indexes: Range<u64>) -> Vec<Change> {
-        if generation >= self.backups.below {
+    pub fn replacement(&self, inode: InodeId, generation: u64, indexes: Range<u64>) -> Vec<Change> {
+        if generation < self.backups.below { self.keeping(inode, generation, indexes) } else { Vec::new() }
+    }
+
+    /// For a file that is being displaced. If a backup may name some of its chunks, these changes keep the last of the later ones too.
+    /// Only that can show a restore that the backup has an unfinished file.
+    pub fn keeping_of_later_chunk(&self, inode: InodeId) -> Vec<Change> {
+        let file = &self.inodes[&inode];
+        let end = file.record.size.div_ceil(CHUNK_BYTES.into());
+        let mut runs = file.layout.runs().iter().filter(|run| run.indexes.start < end);
+        let first = ChunkId { inode, ..ChunkId::default() };
+        let has_earlier = self.replaced.range(first..).next().is_some_and(|(chunk, _)| chunk.inode == inode);
+        let Some(run) = runs.rfind(|run| has_earlier && run.generation >= self.backups.below) else {
             return Vec::new();
-        }
+        };
+        let end = end.min(run.indexes.end);
+        self.keeping(self.origins(inode).inode(inode, run.generation), run.generation, end - 1..end)
+    }
+
+    fn keeping(&self, inode: InodeId, generation: u64, mut indexes: Range<u64>) -> Vec<Change> {
         let (mut changes, after_backups) = (Vec::new(), self.backups.completed);
         for (first, row) in
             self.replaced_in(inode, generation, indexes.start.saturating_sub(1)..indexes.end + 1)

@@ -106,7 +106,7 @@ pub struct Tree {
     pub snapshots: Snapshots,
     pub frozen: FrozenChunks,
     pub backups: Backups,
-    /// The files that were open for writing when the latest backup reached the log's end, and the root. Empty once that is complete.
+    /// The files that were open for writing when the latest backup reached the log's end, and the root unless some may be missing. Empty once that is complete.
     pub open_at_backup: BTreeMap<InodeId, Purpose>,
     pub awaited_merges: BTreeMap<ChainId, AwaitedMerge>,
     /// By their first chunk. No two rows overlap.

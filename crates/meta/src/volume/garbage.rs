@@ -234,6 +234,7 @@ impl Volume {
             return;
         }
         self.record_replaced(inode, &self.tree.inodes[&inode].layout.clone());
+        self.tree.keeping_of_later_chunk(inode).into_iter().for_each(|change| self.change(change));
         // The chunks that its writes replaced earlier must outlive it too.
         for origin in self.tree.origins(inode).0.into_iter().map(|it| it.inode).chain([inode]) {
             let mut rows = self.tree.replaced.range(ChunkId { inode: origin, ..ChunkId::default() }..);

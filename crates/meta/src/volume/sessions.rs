@@ -35,7 +35,7 @@ use super::leases::Hold;
 use super::silent_hosts::MAX_POSTHUMOUS_DELAY;
 use super::takeovers::ReplacedClients;
 use super::{Output, Ticket, Volume};
-use crate::tree::{Change, SessionState, Taint};
+use crate::tree::{Change, Purpose, SessionState, Taint};
 use crate::work::count_step;
 
 /// Allows for a client whose clock runs a twentieth slower than ours.
@@ -99,6 +99,8 @@ pub struct Session {
     /// When the client's host said that [its process had ended](super::silent_hosts).
     pub(super) process_ended_at: Option<Moment>,
     pub held: BTreeSet<InodeId>,
+    /// The files that it had open for writing when it last expired. `None` if it has never expired after joining this leader.
+    pub(super) open_at_expiry: Option<Vec<(InodeId, Purpose)>>,
     /// The calls in progress, by sequence number.
     pub tickets: BTreeMap<u64, Ticket>,
     /// The errors of failed calls that the client may still retry, by sequence number.
@@ -664,6 +666,7 @@ impl Volume {
 
     fn expire(&mut self, client: ClientId) {
         tracing::warn!(%client, "a client's session has expired; other clients may now take its leases and locks");
+        self.remember_open_files(client);
         let (floor, now) = (self.next_serial(), self.now.moment);
         let session = self.session(client);
         (session.floor, session.expired_at) = (floor, now);

@@ -75,7 +75,9 @@ impl LaneHandler for Server {
                     .map_or_else(Response::Refused, Response::Listed),
             ),
             // Meta surveys a chain after a merge. Without the data, that tells it little more than a listing.
-            Request::Inspect { route, after, reads_data } if role == Role::Admin || role == Role::Server && !reads_data => {
+            Request::Inspect { route, after, reads_data }
+                if role == Role::Admin || role == Role::Server && !reads_data =>
+            {
                 let handle = self.route(route).ok_or(Refusal::Unavailable);
                 let page = handle.and_then(|handle| {
                     let _admitted = self.admit_reader(&handle.target, &lane.peer())?;
