@@ -70,7 +70,8 @@ pub enum Request {
         /// If the first block is being sent to more readers than this, the answer is [`Response::Crowded`].
         max_fellow_readers: Option<u32>,
     },
-    /// Describes a page of one member's own copies. From admins only. Answered with `Inspected` or `Refused`.
+    /// Describes a page of one member's own copies. From admins, and from servers without `reads_data`.
+    /// Answered with `Inspected` or `Refused`.
     Inspect {
         /// The replica that the request is for.
         route: Route,
