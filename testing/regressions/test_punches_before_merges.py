@@ -1,12 +1,11 @@
 """A punch that was synced while a drive with newer copies was away outlasts the merge."""
 
-from harness import CHUNK, Lab, attempt, expect, known_issue, read_file, summary, wait_until, write_file
+from harness import CHUNK, Lab, attempt, expect, read_file, summary, wait_until, write_file
 from harness.older_copies import OTHERS, bring_back_diverged, diverge, lose_for_a_while
 
 OFFSET, LENGTH = 8192, 4096
 
 
-@known_issue("merge-brings-back-punched-bytes")
 def test_bytes_that_were_punched_past_an_older_copys_end_do_not_return_with_the_merge(lab: Lab) -> None:
     lab.up(cache_mib=0)
     here, there = lab.paths("file")

@@ -255,6 +255,10 @@ impl Core {
                 let (patch, payload) = match patch.length {
                     0 => (patch, payload),
                     _ => match self.without_trailing_zeros(chunk, piece) {
+                        // A copy that is away may have bytes there, and only a newer version keeps a merge from taking it.
+                        Piece { length: 0, .. } if self.io.chunks.may_come_into_doubt(chunk.chain) => {
+                            (Patch::overwrite(0, 0), Payload::default())
+                        }
                         Piece { length: 0, .. } => return Ok(()),
                         piece => zeros(piece, false),
                     },
