@@ -757,6 +757,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A graft silently ended the snapshot schedule above it](graft-ended-a-snapshot-schedule.md) | broken promise |
 | [A graft is renamed with its parent](graft-moves-with-its-parent.md) | broken promise |
 | [The guard left a mount whose supervisor was killed during an upgrade](guard-left-a-mount-that-was-being-upgraded.md) | broken promise |
+| [An append gave `EINTR` after an upgrade on a busy host](handover-cut-the-supervisors-deadline.md) | needless error |
 | [An upgrade of a busy mount waited for the mount's own request](handover-waited-for-its-own-request.md) | broken promise |
 | [An upgrade with many open files failed appends, and killed jobs](healthy-successor-was-taken-for-dead.md) | broken promise |
 | [Hedged writes took the room of a preallocation](hedges-took-promised-room.md) | broken promise |

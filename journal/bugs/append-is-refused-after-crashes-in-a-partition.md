@@ -9,7 +9,7 @@ A freeze of the serving process for 8 to 9 s shows it too, with no crash or part
 
 So does an append that waits behind another call through such a freeze: in 4 of 30 runs on a busy machine, 3 of them at `59ebed6e`. In each of those, the mount found a meta server that no longer led.
 
-Chaos with seed 765269 showed it once after an upgrade, on cores that a compiler and other labs shared. The supervisor inflated 47 sizes 0.5 s after the handover. By reading, a successor that has not joined puts the supervisor's deadline only 0.5 s ahead (`inflate_if_cut_off`), although its predecessor's lease would allow more, so half a second without a core is enough.
+[Its case after an upgrade](handover-cut-the-supervisors-deadline.md) is fixed.
 
 **Found by.** Chaos, the races, the regression tests, and for the freeze an outside test of the core.
 

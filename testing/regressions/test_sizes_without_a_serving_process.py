@@ -1,11 +1,13 @@
 """The supervisor inflates remembered sizes while no serving process runs, and no program sees that size."""
 
+import contextlib
 import ctypes
 import os
 import resource
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import pytest
 from harness import (
@@ -24,8 +26,9 @@ from harness import (
     wait_until,
     write_file,
 )
+from harness.lab import freeze
 from harness.reads import Reader, remembered_size
-from harness.starving import starved_after
+from harness.starving import main_thread_stopped, starved_after
 from harness.workers import Worker
 
 INFLATED_SIZE = 1 << 62
@@ -46,6 +49,13 @@ def seek(descriptor: int) -> int:
 def chmod_and_seek(descriptor: int) -> int:
     os.fchmod(descriptor, 0o600)
     return seek(descriptor)
+
+
+def serving_processes(supervisor: int) -> Iterator[int]:
+    for child in Path(f"/proc/{supervisor}/task/{supervisor}/children").read_text().split():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if b"CATENA_SERVING_PROCESS=" in read_file(f"/proc/{child}/environ", 0, 1 << 20):
+                yield int(child)
 
 
 def extend_on_the_other_host(lab: Lab, names: list[str]) -> None:
@@ -222,13 +232,9 @@ def test_a_serving_process_that_keeps_crashing_causes_no_false_end_of_file(lab: 
     supervisor = lab.supervisor("mount-0")
 
     def kill_serving_process() -> None:
-        with open(f"/proc/{supervisor}/task/{supervisor}/children") as children:
-            for child in children.read().split():
-                try:
-                    if b"CATENA_SERVING_PROCESS=" in read_file(f"/proc/{child}/environ", 0, 1 << 20):
-                        os.kill(int(child), signal.SIGKILL)
-                except (FileNotFoundError, ProcessLookupError):
-                    pass
+        for process in serving_processes(supervisor):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process, signal.SIGKILL)
 
     while not write.has_ended(0.001):
         kill_serving_process()
@@ -237,3 +243,25 @@ def test_a_serving_process_that_keeps_crashing_causes_no_false_end_of_file(lab: 
         read.has_ended(0.001)
         kill_serving_process()
     expect(read.result() == 1, "the read ends at the old size")
+
+
+def test_a_slow_handover_inflates_no_size_while_the_hosts_lease_lasts(lab: Lab) -> None:
+    """The old process outlives its sessions by a moment, and its successor then gets no core for a second."""
+    lab.up()
+    write_file(lab.path(1, "file"), b"a")
+    reader = os.open(lab.path(0, "file"), os.O_RDONLY)
+    old, supervisor = lab.pid("mount-0"), lab.supervisor("mount-0")
+
+    def remount() -> None:
+        lab.spawn(lab.binary, "remount", lab.path(0))
+
+    with main_thread_stopped(old, remount, when=lambda: "handed over" in lab.log("mount-0")):
+        (successor,) = set(serving_processes(supervisor)) - {old}
+        freeze(successor)
+        time.sleep(0.3)
+    time.sleep(1)
+    expect((size := remembered_size(reader)) == 1, f"the kernel has been given a size of {size}")
+    extend_on_the_other_host(lab, ["file"])
+    expect(remembered_size(reader) >= 2, "the file has grown, and the kernel keeps its old size")
+    os.kill(successor, signal.SIGCONT)
+    assert os.pread(reader, 3, 0) == b"ab"

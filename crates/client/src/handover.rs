@@ -39,6 +39,11 @@ impl Client {
         self.core.sessions.stop();
         Ok(())
     }
+
+    /// Whether the client has handed over or shut down. It is true before any session's lease shows that.
+    pub fn is_stopped(&self) -> bool {
+        self.core.sessions.is_stopped()
+    }
 }
 
 impl Core {

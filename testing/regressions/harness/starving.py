@@ -15,6 +15,7 @@ from .lab import Lab
 
 NO_ACCESS = 0
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
+PTRACE_SYSCALL, PTRACE_O_TRACESYSGOOD = 24, 1
 
 
 @contextlib.contextmanager
@@ -30,6 +31,20 @@ def threads_stopped(pid: int, name: str) -> Iterator[None]:
     yield
     for thread in threads:
         libc.ptrace(PTRACE_DETACH, thread, None, None)
+
+
+@contextlib.contextmanager
+def main_thread_stopped(pid: int, begin: Callable[[], object], when: Callable[[], bool]) -> Iterator[None]:
+    """Calls `begin`, and stops the process's main thread at its first system call at which `when` holds."""
+    checked(libc.ptrace(PTRACE_SEIZE, pid, None, PTRACE_O_TRACESYSGOOD))
+    libc.ptrace(PTRACE_INTERRUPT, pid, None, None)
+    os.waitpid(pid, WAIT_FOR_THREADS)
+    begin()
+    while not when():
+        checked(libc.ptrace(PTRACE_SYSCALL, pid, None, None))
+        os.waitpid(pid, WAIT_FOR_THREADS)
+    yield
+    libc.ptrace(PTRACE_DETACH, pid, None, None)
 
 
 @contextlib.contextmanager

@@ -81,7 +81,10 @@ impl Sizes {
         if self.client.has_answered_inherited_notices() {
             self.files.followed.note_awaited();
         }
-        self.files.followed.set_deadline(next_expiry + SUPERVISORS_DELAY);
+        // A handover stops the sessions, but meta keeps their leases for the successor, which inherits the last deadline.
+        if !self.client.is_stopped() {
+            self.files.followed.set_deadline(next_expiry + SUPERVISORS_DELAY);
+        }
         files.sort_by_cached_key(|&inode| !self.client.has_appender(inode));
         let mut left = Vec::new();
         for inode in files {
