@@ -11,6 +11,6 @@
 **Fix.** Each attempt to send a shared write checks the caller's locks first (`patch_under_lease` in `client/src/write/shared.rs`), on every thread that sends a part. The write waits while a lock is in doubt, and gives `EIO` if it is lost.
 [An attempt that is on its way](late-change-escapes-a-lost-lock.md) when the lock passes on is still not fenced.
 
-**Cost.** If the lock's volume is down for over 10 s while such a write has to be sent again, it waits for that volume. So do other hosts' calls that need the file to themselves. A host that has never taken a lock pays one load for each attempt.
+**Cost.** If the lock's volume is down for over 10 s while such a write has to be sent again, it waits for that volume. So do other hosts' calls that need the file to themselves, such as a truncate, and a caller whose write spans chunks [cannot be killed](waiting-callers-cannot-be-killed.md) meanwhile. A host that has never taken a lock pays one load for each attempt.
 
 **Test.** `test_a_write_that_waited_through_the_loss_of_a_lock_in_another_volume_is_not_sent_again` in `testing/regressions/test_locks_across_volumes.py`.

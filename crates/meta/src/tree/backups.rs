@@ -6,7 +6,7 @@
 //! the copy, or the file no longer has a chunk there.
 //!
 //! A file that a rename replaces is *displaced*. A backup knows nothing of its successor, so all its chunks count as replaced,
-//! for as long as the name exists. If the successor is renamed, its new name counts instead.
+//! for as long as the name exists. If the successor is renamed, its new name counts too.
 
 use std::ops::Range;
 
@@ -54,16 +54,10 @@ impl Tree {
     }
 
     pub fn is_kept_for_backups(&self, ChunkId { inode, generation, index }: ChunkId) -> bool {
-        let first = Displaced { origin: inode, directory: InodeId(0), name: Vec::new() };
         let has_successor = |it: &Displaced| self.find(it.directory, &it.name).is_some();
         self.replaced_in(inode, generation, index..index.saturating_add(1)).next().is_some()
             && (self.files_using(inode).any(|(_, layout)| layout.place(index).is_some())
-                || self
-                    .displaced
-                    .range(first..)
-                    .map(|(it, _)| it)
-                    .take_while(|it| it.origin == inode)
-                    .any(has_successor))
+                || self.names_keeping(inode).any(has_successor))
     }
 
     /// The changes that record these chunks as replaced now, if a backup may name them.
@@ -116,12 +110,18 @@ impl Tree {
         }
     }
 
-    /// The rows of the files that are kept while this name exists.
-    pub fn displaced_at(&self, (directory, name): (InodeId, &[u8])) -> Vec<(Displaced, u64)> {
+    /// The names for whose sake the chunks that `origin` created are kept.
+    pub fn names_keeping(&self, origin: InodeId) -> impl Iterator<Item = &Displaced> {
+        let first = Displaced { origin, directory: InodeId(0), name: Vec::new() };
+        self.displaced.range(first..).map(|(it, _)| it).take_while(move |it| it.origin == origin)
+    }
+
+    /// The origins whose chunks are kept while this name exists, each with its count of backups.
+    pub fn displaced_at(&self, (directory, name): (InodeId, &[u8])) -> Vec<(InodeId, u64)> {
         let key = |origin| (directory, Name::from(name), InodeId(origin));
         let keys = self.displaced_by_name.range(key(0)..=key(u64::MAX)).cloned();
-        let files = keys.map(|(directory, name, origin)| Displaced { origin, directory, name });
-        files.map(|file| (file.clone(), self.displaced[&file])).collect()
+        keys.map(|(directory, name, origin)| (origin, self.displaced[&Displaced { origin, directory, name }]))
+            .collect()
     }
 
     pub(super) fn set_displaced(&mut self, file: Displaced, after_backups: Option<u64>) {

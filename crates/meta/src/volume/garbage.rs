@@ -14,6 +14,8 @@ use catena_wire::meta::{Commit, RenameMode};
 use super::Volume;
 use crate::tree::{Change, Displaced, Garbage, Taint, Tree};
 
+/// A job that renames each save from one name would otherwise add a row for every save.
+const MAX_FOLLOWED_NAMES: usize = 64;
 /// How long an unlinked inode outlives its last hold, so that an `open` that raced its removal finds it.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(1);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
@@ -245,20 +247,21 @@ impl Volume {
         }
     }
 
-    /// For a rename: what was kept for the sake of each file's old name is now kept for its new one.
-    pub(super) fn move_displaced(&mut self, from: (InodeId, &[u8]), to: (InodeId, &[u8]), how: RenameMode) {
+    /// For a rename: what is kept for the sake of each file's old name is now kept for its new one too. Another save may take the old.
+    pub(super) fn follow_displaced(&mut self, from: (InodeId, &[u8]), to: (InodeId, &[u8]), how: RenameMode) {
         let moves =
             [(from, to), (to, from)].into_iter().take(if how == RenameMode::Exchange { 2 } else { 1 });
         let rows =
             moves.flat_map(|(old, new)| self.tree.displaced_at(old).into_iter().map(move |it| (it, new)));
-        let rows = Vec::from_iter(rows);
-        for ((file, _), _) in &rows {
-            self.change(Change::Displaced { file: file.clone(), after_backups: None });
-        }
-        for ((Displaced { origin, .. }, after), (directory, name)) in rows {
+        for ((origin, after), (directory, name)) in Vec::from_iter(rows) {
             let file = Displaced { origin, directory, name: name.into() };
-            let after_backups = self.tree.displaced.get(&file).copied().max(Some(after));
-            self.change(Change::Displaced { file, after_backups });
+            let is_needed = match self.tree.displaced.get(&file) {
+                Some(&known) => known < after,
+                None => self.tree.names_keeping(origin).nth(MAX_FOLLOWED_NAMES).is_none(),
+            };
+            if is_needed {
+                self.change(Change::Displaced { file, after_backups: Some(after) });
+            }
         }
     }
 

@@ -414,7 +414,7 @@ impl Volume {
         self.set_entry(from, other.filter(|_| how == RenameMode::Exchange));
         self.set_entry(to, Some(moved));
         self.moved_to(moved.0, to);
-        self.move_displaced(from, to, how);
+        self.follow_displaced(from, to, how);
         match other {
             Some((other, _)) if how == RenameMode::Exchange => self.moved_to(other, from),
             Some((other, _)) => {

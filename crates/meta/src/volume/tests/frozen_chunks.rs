@@ -247,10 +247,18 @@ fn a_file_that_a_rename_replaced_is_kept_until_its_renamed_successor_is_removed(
         } else {
             rig.call(A, rename((ROOT, "latest"), (ROOT, "other"))).unwrap();
         }
-        assert!(rig.volume.tree.is_kept_for_backups(chunk) && rig.volume.tree.displaced.len() == 1);
+        assert!(rig.volume.tree.is_kept_for_backups(chunk));
         assert_eq!(rig.store.load().tree(), &rig.volume.tree);
         remove(&mut rig, "other");
         assert!(!rig.volume.tree.is_kept_for_backups(chunk));
+        // A rotation moves each save aside, puts the next in its place, and deletes the old one.
+        for number in 0..100 {
+            rig.make_written("latest", 10);
+            assert!(rig.volume.tree.is_kept_for_backups(chunk));
+            rig.call(A, rename((ROOT, "latest"), (ROOT, &number.to_string()))).unwrap();
+            remove(&mut rig, &number.to_string());
+        }
+        assert!(rig.volume.tree.displaced.len() < 100);
     }
 }
 
