@@ -48,7 +48,7 @@ impl Volume {
     }
 
     /// The last step before the `moved` files get other paths, and `removed` loses a name. Waits until each silent writer is heard, or
-    /// has forfeited its lease. A writer keeps a lease that has unsynced writes, unless the file is left with no name.
+    /// has forfeited its lease. A writer keeps a lease that has unsynced writes or stores, unless the file is left with no name.
     pub(super) fn stop_silent_writers(
         &mut self,
         caller: ClientId,
@@ -60,8 +60,11 @@ impl Volume {
             let is_deleted =
                 Some(file) == removed && self.tree.file(file).is_ok_and(|it| it.record.links == 1);
             let must_stop = |&writer: &ClientId| {
-                let is_at_risk =
-                    || self.may_have_unsynced_writes(file, writer) || self.tree.proposals.contains_key(&file);
+                let is_at_risk = || {
+                    self.may_have_unsynced_writes(file, writer)
+                        || self.tree.proposals.contains_key(&file)
+                        || self.has_mappers(file)
+                };
                 writer != caller && !self.is_heard(writer) && (is_deleted || !is_at_risk())
             };
             for writer in Vec::from_iter(self.tree.writers_of(file).filter(must_stop)) {
