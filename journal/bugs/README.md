@@ -10,7 +10,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A save whose last write got `EIO` unseen is published](failed-last-write-is-published.md) | lost data |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
-| [Python: a long write that raises leaves its first bytes in the file](long-refused-write-leaves-its-first-bytes.md) | wrong answer |
 | [Some fixes narrowed a promise](some-fixes-narrowed-a-promise.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
@@ -424,6 +423,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Calls that the kernel split tore chunks and interleaved appends](long-calls-are-split.md) | wrong answer |
 | [A long `fsck` erased the record of a loss that came while it ran](long-check-erases-a-later-loss.md) | wrong answer |
 | [A read of over 16 MiB ended inside a record](long-python-read-ended-inside-a-record.md) | wrong answer |
+| [Python: a long write that raises leaves its first bytes in the file](long-refused-write-leaves-its-first-bytes.md) | wrong answer |
 | [Lost bytes that only a snapshot had were forgotten](loss-in-a-snapshot-is-forgotten.md) | wrong answer |
 | [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |

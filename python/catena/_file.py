@@ -19,7 +19,7 @@ import gc
 import io
 import os
 import sys
-from builtins import ConnectionRefusedError, OSError, hasattr, isinstance, len, memoryview  # noqa: UP029
+from builtins import ConnectionRefusedError, OSError, hasattr, isinstance, len, max, memoryview, min  # noqa: UP029
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from operator import index
@@ -64,6 +64,8 @@ _writers: set[ModuleType] = set()
 
 # A file keeps this much refused text. Any more is a gap.
 _MAX_KEPT_BYTES = 16 << 20
+# The client stores a longer write in steps, any of which can be refused.
+_MAX_STEP_BYTES = 16 << 20
 
 _FLAGS = {
     "r": O_RDONLY,
@@ -191,6 +193,8 @@ class File(io.BufferedIOBase):
         self._gaps: list[None] = []
         #: Refused text, which is written before anything else, and the error that reports its lack or a gap.
         self._kept, self._gap_errno = b"", errno.EIO
+        #: Where a long write that was refused may have left text, and whether the latest writes replace it.
+        self._stray_start, self._stray_end, self._replaces_stray = 0, 0, False
         self._client, self.name, self.mode = client, path, mode
         self._flags = _flags_of(mode) | (os.O_DSYNC if sync else 0)
         self._opener = native()
@@ -255,6 +259,7 @@ class File(io.BufferedIOBase):
             self._writer().truncate(size)
         finally:
             self._has_changed = True
+        self._stray_end = min(self._stray_end, size)
         return size
 
     def close(self) -> None:
@@ -327,6 +332,7 @@ class File(io.BufferedIOBase):
             raise ValueError(f"whence must be 0, 1 or 2, and not {whence}")
         with self._handles.here().lock:
             origin = self.size if whence == SEEK_END else self.tell() * (whence == SEEK_CUR)
+            self._stray_start, self._replaces_stray = self._first_stray_byte(), False
             self._position = natural(origin + index(offset))
             return self._position
 
@@ -384,7 +390,20 @@ class File(io.BufferedIOBase):
                     return
                 with self._handles.here().lock:
                     self._kept += data
+            elif type(data) is bytes and len(data) > _MAX_STEP_BYTES and not self._flags & O_APPEND:
+                self._gap_errno = refusal
+                self._record_stray(min(self._position + len(data), self.size))
         self._gaps.pop()
+
+    def _record_stray(self, end: int) -> None:
+        """The text is not cut off, since another writer's bytes may follow it."""
+        start, earlier = self._position, self._first_stray_byte()
+        if earlier < self._stray_end:
+            start, end = min(start, earlier), max(end, self._stray_end)
+        self._stray_start, self._stray_end, self._replaces_stray = start, end, False
+
+    def _first_stray_byte(self) -> int:
+        return max(self._stray_start, self._position) if self._replaces_stray else self._stray_start
 
     def _write_kept(self) -> None:
         """The caller holds the lock. The bytes count as a gap while it is unknown whether they are stored."""
@@ -411,6 +430,8 @@ class File(io.BufferedIOBase):
             raise OSError(
                 self._gap_errno, "a write did not finish, so the file may lack some bytes", self.name
             )
+        if self._stray_end and self._first_stray_byte() < self._stray_end:
+            raise OSError(self._gap_errno, "the file holds the first part of a refused write", self.name)
 
     def _read_at_most(self, length: int, offset: int) -> bytes:
         """The file may grow after its size is known, so a read that fills its buffer is repeated."""
@@ -448,12 +469,16 @@ class File(io.BufferedIOBase):
         prepared = self._writer(), as_buffer(data), self._flags & O_APPEND != 0
         if self._kept:
             self._write_kept()
+        if self._stray_end:
+            self._replaces_stray |= self._position <= self._stray_start
         return prepared
 
     def _advance(self, start: int, length: int) -> None:
         """Moves past what was read at `start`. As Python's files do, it fails if a handler came between."""
         if self._position != start:
             raise RuntimeError(f"reentrant call inside {self!r}")
+        if self._replaces_stray:
+            self._stray_start, self._replaces_stray = self._first_stray_byte(), False
         self._position = start + length
 
     def _leave_proxy(self) -> None:
