@@ -62,6 +62,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Restoring the chain table discards the kept copies of lost writes](table-restore-discards-kept-writes.md) | lost data |
 | [`rm` and `shutil.move` that waited through a restore destroyed the only whole checkpoint](tools-outlast-a-restore.md) | lost data |
 | [`FIONREAD` gives zero or less on a host that is cut off](fionread-gives-zero-on-a-cut-off-host.md) | wrong answer |
+| [Python: a long write that raises leaves its first bytes in the file](long-refused-write-leaves-its-first-bytes.md) | wrong answer |
 | [A mapping through an overlay stays stale after a fault](mapping-through-an-overlay-stays-stale.md) | wrong answer |
 | [After a merge, a host went on reading the old bytes](merge-leaves-old-bytes-in-caches.md) | wrong answer |
 | [A directory's old name was found after another host had seen the new one](own-rename-keeps-the-old-name.md) | wrong answer |
@@ -423,7 +424,6 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [Calls that the kernel split tore chunks and interleaved appends](long-calls-are-split.md) | wrong answer |
 | [A long `fsck` erased the record of a loss that came while it ran](long-check-erases-a-later-loss.md) | wrong answer |
 | [A read of over 16 MiB ended inside a record](long-python-read-ended-inside-a-record.md) | wrong answer |
-| [Python: a long write that raises leaves its first bytes in the file](long-refused-write-leaves-its-first-bytes.md) | wrong answer |
 | [Lost bytes that only a snapshot had were forgotten](loss-in-a-snapshot-is-forgotten.md) | wrong answer |
 | [After a chain resumes from an older copy, lost appends read as zeros](lost-appends-read-as-zeros.md) | wrong answer |
 | [A drive that lost a write served an old block that had the same checksum](lost-write-hides-behind-the-same-checksum.md) | wrong answer |

@@ -3,15 +3,24 @@
 import errno
 
 import pytest
-from harness import MIB, Lab, attempt, expect, read_file, summary, wait_until
+from harness import MIB, Lab, attempt, expect, known_issue, read_file, summary, wait_until
 from test_refused_text import up_with_a_quota
 
 
 def test_a_long_write_that_raises_stores_nothing_or_fails_the_close(lab: Lab) -> None:
-    text = up_with_a_quota(lab).open("/results", "w")
-    assert attempt(text.write, "x" * 40 * MIB).errno in (errno.EDQUOT, errno.EIO)
-    attempt(text.write, "skipped\n")
-    closed, found = attempt(text.close), read_file(lab.path(0, "results"))
+    skip_a_long_record(lab, "w", "x" * 40 * MIB, "skipped\n")
+
+
+@known_issue("long-refused-write-leaves-its-first-bytes")
+def test_a_long_binary_write_that_raises_stores_nothing_or_fails_the_close(lab: Lab) -> None:
+    skip_a_long_record(lab, "wb", b"x" * 40 * MIB, b"skipped\n")
+
+
+def skip_a_long_record(lab: Lab, mode: str, record: str | bytes, notice: str | bytes) -> None:
+    file = up_with_a_quota(lab).open("/results", mode)
+    assert attempt(file.write, record).errno in (errno.EDQUOT, errno.EIO)
+    attempt(file.write, notice)
+    closed, found = attempt(file.close), read_file(lab.path(0, "results"))
     is_reported = isinstance(closed, OSError)
     expect(is_reported or found == b"skipped\n", f"close gives {closed!r}, and the file has {summary(found)}")
 
