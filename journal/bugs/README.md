@@ -10,6 +10,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [A save whose last write got `EIO` unseen is published](failed-last-write-is-published.md) | lost data |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
+| [A half-written file passes for whole if drives return after a restore](merge-vouches-for-a-half-written-file.md) | wrong answer |
 | [Some fixes narrowed a promise](some-fixes-narrowed-a-promise.md) | wrong answer |
 | [Chains that are left with one copy stop the writes of their drive's healthy chains](chains-with-one-copy-block-their-drive.md) | hang |
 | [A distributed checkpoint to `catena://` syncs every file system of its host](checkpoint-by-url-syncs-the-whole-host.md) | hang |
