@@ -7,7 +7,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 
 | Bug | Kind |
 |---|---|
-| [A save whose last write got `EIO` unseen is published](failed-last-write-is-published.md) | lost data |
+| [Another host publishes a save whose last write got `EIO` unseen](failed-last-write-is-published-by-another-host.md) | lost data |
 | [`FIONREAD` shows a size that is only buffered on another host](fionread-shows-a-buffered-size.md) | wrong answer |
 | [A lock that nobody held was refused beside a host that kept expiring](free-lock-was-refused-beside-an-expiring-host.md) | wrong answer |
 | [A half-written file passes for whole if drives return after a restore](merge-vouches-for-a-half-written-file.md) | wrong answer |
@@ -180,6 +180,7 @@ The test of an open bug is [expected to fail](../../testing/regressions/README.m
 | [An etcd member with an empty disk voted](empty-etcd-member-voted.md) | lost data |
 | [An exit at the limit on threads lost writes in silence](exit-at-the-thread-limit-lost-writes.md) | lost data |
 | [Python: a job's end forgets that its last write was refused](exit-forgets-a-refused-write.md) | lost data |
+| [A save whose last write got `EIO` unseen is published](failed-last-write-is-published.md) | lost data |
 | [A long asynchronous write that failed in part erased other hosts' synced bytes](failed-long-write-erased-the-file.md) | lost data |
 | [Python: a write that fails in a finaliser aborts the exit, which loses other files' writes](failed-write-in-a-finaliser-aborts-the-job.md) | lost data |
 | [A meta failover forgot that an owner had dropped its writes](failover-forgot-an-abandoned-file.md) | lost data |

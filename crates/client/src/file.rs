@@ -196,6 +196,7 @@ impl Client {
             self.core.end_rewritten_losses(inode, state)?;
         }
         file.forget_refusal();
+        let is_failed_save = covers_others && self.core.is_failed_save(inode, state)?;
         self.core.update_loss_at_meta(inode, state);
         // Meta knows of this client's dropped writes too, and they must be reported only once.
         let dropped = if covers_others || state.errors.has_unreported() {
@@ -203,12 +204,13 @@ impl Client {
         } else {
             Ok(None)
         };
-        let has_loss = matches!(dropped, Ok(Some(_))) || state.errors.has_unreported();
+        let has_loss = matches!(dropped, Ok(Some(_))) || state.errors.has_unreported() || is_failed_save;
         let clears_loss = clears_loss(has_loss.then_some(&mut *state));
         let outcome = file.check_safe(state);
         // A caller that is being killed will not see the error.
         if clears_loss && interrupt::check().is_ok() {
             state.errors.record_reported();
+            state.lapsed_save.take_if(|_| is_failed_save);
             file.record_report(state);
             state.save();
             if let Ok(Some(serial)) = dropped {
@@ -225,6 +227,9 @@ impl Client {
         }
         self.core.update_loss_at_meta(inode, state);
         outcome?;
+        if is_failed_save {
+            return Err(crate::failed_saves::refusal());
+        }
         dropped?.map_or(Ok(()), |_| Err(meta::Error::DroppedWrites))?;
         self.core.check_chunks(inode, state, !covers_others)
     }
@@ -358,6 +363,9 @@ impl State {
             (self.stores.is_mapped, self.stores.has_stored) = (false, false);
             self.stores.mapper.record_last_close();
             self.lapses.record_last_close();
+            if !self.has_failed_save() {
+                self.lapsed_save = None;
+            }
         }
     }
 }

@@ -24,6 +24,9 @@ impl Client {
         if state.may_be_unreadable || state.has_refused_stores() {
             self.core.check_readable(inode, state)?;
         }
+        if state.has_refused_save() && self.core.is_failed_save(inode, state)? {
+            return Err(crate::failed_saves::refusal());
+        }
         Ok(())
     }
 }

@@ -30,7 +30,7 @@ use crate::names::checks::{Checks, Lookups};
 use crate::names::prefetch::Prefetcher;
 use crate::read::invalidator::Invalidator;
 use crate::read::pages::Pages;
-use crate::recovery::InodeRecords;
+use crate::recovery::{InodeRecords, Saved, SavedLapsedSave};
 use crate::session::Session;
 use crate::write::stores::Stores;
 use crate::write::{Appenders, Owner, PendingAppends, RangeLeases, Streams, WriteBacks, WriterReports};
@@ -141,6 +141,8 @@ pub(crate) struct State {
     /// The epoch of the last ownership that ended. A late grant of that epoch is ignored.
     pub ended_epoch: Epoch,
     pub lapses: Lapses,
+    /// The file as it was when its write lease was last lost, in case a [write then fails](crate::failed_saves).
+    pub lapsed_save: Option<Box<Saved<SavedLapsedSave>>>,
     /// A thread is giving up the lease mode. No other thread may start to use the mode, or to give it up.
     pub is_giving_up_mode: bool,
     /// Until then the mode is not given up under a read in progress, because one of them has had to start again.
@@ -262,6 +264,7 @@ impl State {
             committing_epoch: None,
             ended_epoch: Epoch(0),
             lapses: Lapses::default(),
+            lapsed_save: None,
             is_giving_up_mode: false,
             readers_awaited_until: Moment::ZERO,
             late_grants: LateGrants::default(),

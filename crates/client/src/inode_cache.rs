@@ -144,6 +144,7 @@ impl InodeCache {
                     let state = inode.state.lock();
                     state.held
                         || state.has_error_to_report()
+                        || state.has_failed_save()
                         || inode.session.oldest_in_flight() <= state.remember_until
                 }
             });

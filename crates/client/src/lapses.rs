@@ -50,6 +50,7 @@ impl State {
     /// Call before the lost mode ends. `lapse` is meta's account, if it has one, and `newest` the last handle to be opened.
     pub fn record_lapse(&mut self, lapse: Option<Lapse>, newest: Handle) {
         let Some(epoch) = self.committing_epoch.or(self.mode.epoch()) else { return };
+        self.record_lapsed_save();
         // Appends replace nothing. Stores to a mapping would, and cannot be refused.
         let is_log = self.appenders.count() >= self.writable_opens && self.mappable_opens == 0;
         let may_resume = match lapse {

@@ -32,6 +32,7 @@ mod data_cache;
 mod doubts;
 mod error;
 mod execution;
+mod failed_saves;
 mod file;
 mod flaws;
 mod following;

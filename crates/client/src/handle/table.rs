@@ -130,6 +130,11 @@ impl OpenFile {
         state.errors.has_dropped_since(&self.errors_at_open)
     }
 
+    /// Whether the handle has failed, but had not while the file's errors were `earlier`.
+    pub fn was_first_failed_after(&self, earlier: &ErrorCounts, state: &State) -> bool {
+        self.errors_at_open == *earlier && self.check_writes(state).is_err()
+    }
+
     pub fn record_write_error(&self, error: &Error) {
         if self.first_write_error.set(error.clone()).is_ok() {
             warn_if_unsaved(self.save(|saved| saved.first_write_error = Some(SavedError::from(error))));

@@ -3,7 +3,7 @@
 pub(crate) mod checks;
 pub(crate) mod directory;
 pub(crate) mod filter;
-mod namespace;
+pub(crate) mod namespace;
 pub(crate) mod outdated;
 pub(crate) mod prefetch;
 mod snapshots;

@@ -466,7 +466,8 @@ impl Core {
             // Meta refuses too, and makes the file unreadable.
             self.update_loss_at_meta(inode, &mut state);
             let _ = Guard::unlocked(&mut state, || check_losses(inode, &[]));
-        })
+        })?;
+        self.refuse_failed_save(inode, &mut state)
     }
 
     /// For a rename between volumes, which programs answer by copying. Returns the error that a rename within the volume would give
@@ -495,21 +496,27 @@ impl Core {
     }
 
     /// Meta checks the losses that it knows of in the rename itself. This client may have one that a sync on another host has cleared.
-    fn check_own_losses_below(&self, directory: &Inode) -> Result<()> {
+    fn check_own_losses_below(self: &Arc<Self>, directory: &Inode) -> Result<()> {
         let mut failed = self.inodes.of(directory.session.volume);
+        let mut saves = Vec::new();
         for inode in &failed {
-            self.ask_if_renewed(inode, &mut inode.state.lock())?;
+            let state = &mut inode.state.lock();
+            self.ask_if_renewed(inode, state)?;
+            saves.extend(state.has_failed_save().then(|| inode.clone()));
         }
         failed.retain(|it| it.state.lock().has_error_to_report());
         failed.iter().for_each(|it| self.update_loss_at_meta(it, &mut it.state.lock()));
         let failed = Vec::from_iter(failed.iter().map(|it| it.id));
         // Every page is sent, so that a repeat finds nothing left to report.
         let pages = failed.chunks(meta::MAX_PAGE_ITEMS);
-        Vec::from_iter(pages.map(|files| check_losses(directory, files))).into_iter().collect()
+        Vec::from_iter(pages.map(|files| check_losses(directory, files)))
+            .into_iter()
+            .collect::<Result<()>>()?;
+        self.refuse_failed_saves_below(directory, &saves)
     }
 }
 
-fn check_losses(moved: &Inode, failed: &[InodeId]) -> Result<()> {
+pub(crate) fn check_losses(moved: &Inode, failed: &[InodeId]) -> Result<()> {
     moved.session.call(Operation::CheckLosses { directory: moved.id, files: failed.to_vec() }).map(drop)
 }
 

@@ -19,6 +19,7 @@
 //! | [`SavedLog`] | Lets a log go on if those are only appends. |
 //! | [`SavedTails`] | Ends that log's error if those appends are cut off. |
 //! | [`SavedOvertaken`] | Goes on refusing all but appends through those handles. |
+//! | [`SavedLapsedSave`] | Goes on refusing to publish that file, if a write has failed. |
 //! | [`SavedWriteBacks`] | Tells meta that the file's unsynced writes, which may be stores, have been dropped. |
 //! | [`SavedMapping`] | Reports the file's dropped stores at its users' unlocks. |
 //! | [`SavedLock`] | Claims the locks, and finishes the unlocks that a close had begun. |
@@ -129,6 +130,10 @@ impl Core {
             if let Some(inode) = self.inodes.get(saved.inode) {
                 inode.state.lock().lapses.restore(saved);
             }
+        }
+        for saved in Saved::<SavedLapsedSave>::inherit(&self.recovery)? {
+            let inode = self.restored_inode(saved.inode)?;
+            inode.state.lock().lapsed_save = Some(Box::new(saved));
         }
         self.restore_locks()?;
         Saved::inherit(&self.recovery)?.into_iter().for_each(|saved| self.restore_mapping(saved));

@@ -125,6 +125,28 @@ pub(crate) struct SavedOvertaken {
     pub handle: u64,
 }
 
+/// A file as it was when its write lease was lost. See [`crate::failed_saves`].
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedLapsedSave {
+    pub inode: InodeId,
+    /// Before that loss.
+    pub errors: ErrorCounts,
+    pub size: u64,
+    pub modified: catena_wire::meta::Timestamp,
+    pub stage: SaveStage,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum SaveStage {
+    Lapsed,
+    /// A write has failed since.
+    Failed,
+    /// So has the rename or link of the file, or of a directory above it.
+    Refused {
+        moved: InodeId,
+    },
+}
+
 /// One fact about one lock holder. A file may have more locks than would fit in a single record.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SavedLock {
@@ -228,6 +250,10 @@ impl Value for SavedTails {
 
 impl Value for SavedOvertaken {
     const KIND: Kind = Kind(171);
+}
+
+impl Value for SavedLapsedSave {
+    const KIND: Kind = Kind(203);
 }
 
 impl Value for SavedLock {
@@ -432,6 +458,9 @@ mod tests {
         check(SavedLostLock { handle: 7, was_exclusive: true }, Kind(76), &[0, 7, 1]);
         check(SavedOpen { handle: 7, request: 8 }, Kind(77), &[0, 7, 8]);
         check(SavedOvertaken { inode, handle: 7 }, Kind(171), &[0, 9, 7]);
+        let (modified, stage) = (Default::default(), SaveStage::Refused { moved: inode });
+        let save = SavedLapsedSave { inode, errors: ErrorCounts::default(), size: 7, modified, stage };
+        check(save, Kind(203), &[0, 9, 0, 0, 0, 7, 0, 0, 2, 9]);
         check(SavedWriteBacks(inode), Kind(93), &[0, 9]);
         check(SavedMapping { inode, users: vec![7, 8] }, Kind(85), &[0, 9, 2, 7, 8]);
         let addresses = vec![([10, 0, 0, 1], 80).into()];

@@ -238,6 +238,7 @@ impl Client {
             && (file.check_appends(&state).is_err() || !Guard::unlocked(&mut state, is_plain_append))
         {
             file.record_report(&state);
+            state.record_failed_write(&file);
             return Err(error);
         }
         self.core.check_no_lost_lock(&mut state, Some(handle))?;
@@ -250,7 +251,8 @@ impl Client {
                 file.record_write_error(error);
             }
             // The write may have been waiting when the loss was found.
-            let state = file.inode.state.lock();
+            let mut state = file.inode.state.lock();
+            state.record_failed_write(&file);
             if state.errors.latest().is_some_and(|latest| latest.errno() == error.errno()) {
                 file.record_report(&state);
             }
