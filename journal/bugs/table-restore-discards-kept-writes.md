@@ -10,6 +10,7 @@ Afterwards `catena lost-writes` said that no chain was known to have lost writes
 **Cause.** `chain_records` (`manager/src/planner/rebuild.rs`) builds each chain from what the drives remember, and they are not told of its absentees. The backup's absentees and `has_lost_writes` are dropped too. So the kept drives count as ordinary former members.
 
 **Fix.** A chain's version shows its last rollback. The restore keeps every copy that is out of the chain, has nothing from after that rollback, and does not end where a member's does (`keep_copies_from_before`). The chain warns that it may have lost writes, and `--merge` brings them back.
+A copy that remembers having been a member since the rollback is not kept. At first it was, and an outside test left 21 of 32 chains waiting for the operator with one stale server.
 The backup's absentees could not serve: the backup may be older than the outage, or than the operator's decision.
 
 **Cost.** A copy that had nothing to add can wait for `--merge` or `--discard` too, if the table is lost before that drive has rejoined.

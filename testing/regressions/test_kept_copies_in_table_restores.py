@@ -1,9 +1,17 @@
 """Only the operator's decision destroys the copy that is kept of a chain's lost writes."""
 
+import time
 from pathlib import Path
 
 from harness import Lab, attempt, eventually, expect, known_issue, read_file, summary, wait_until, write_file
-from harness.older_copies import OTHERS, bring_back_diverged, diverge, lose_for_a_while, restore_the_table
+from harness.older_copies import (
+    OTHERS,
+    bring_back_diverged,
+    diverge,
+    lose,
+    lose_for_a_while,
+    restore_the_table,
+)
 from test_restores import back_up
 
 
@@ -41,3 +49,18 @@ def test_lost_writes_can_be_merged_after_the_chain_table_has_been_restored(lab: 
         return bool(attempt(read_file, there) == b"new")
 
     expect(eventually(is_merged, 30), f"the synced write reads {summary(attempt(read_file, there))}")
+
+
+def test_a_copy_that_has_left_after_a_rollback_rejoins_by_itself_after_a_table_restore(lab: Lab) -> None:
+    lab.up()
+    write_file(file := lab.path(0, "file"), b"old")
+    back_up(lab)
+    lose(lab, lambda: None)
+    assert lab.becomes_healthy(90)
+    lab.admin("accept", "--all", check=False)
+    time.sleep(5)  # Nothing shows when a drive has saved the chains that it has joined.
+    lab.kill("storage-2")
+    wait_until(lambda: "storage-2" not in lab.members("file"), "the server has left the chain")
+    write_file(file, b"new", 0)
+    restore_the_table(lab, lambda: lab.do("start", "storage-2"))
+    expect(lab.becomes_healthy(60), "the stale copy waits for the operator")

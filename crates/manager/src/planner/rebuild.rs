@@ -230,7 +230,7 @@ impl TableRebuild {
         records
     }
 
-    /// A copy that ends where a holder's does has missed nothing, so it has left later.
+    /// A copy that was a member after the rollback is merely stale. One that ends where a holder's does has missed nothing.
     fn keep_copies_from_before(&self, rollback: ChainVersion, chain: &mut ChainRecord) {
         let newest_on = |report: &TargetReport| {
             let inventory =
@@ -238,6 +238,11 @@ impl TableRebuild {
             Some((report.id, inventory?.highest))
         };
         let copies = BTreeMap::from_iter(self.reports().filter_map(newest_on));
+        let was_member = |report: &&TargetReport| {
+            let mut known = report.chains.iter().flatten();
+            known.any(|it| it.id == chain.id && it.version >= rollback && it.has_member(report.id))
+        };
+        let later_members = BTreeSet::from_iter(self.reports().filter(was_member).map(|report| report.id));
         let held = Vec::from_iter(chain.holders().filter_map(|it| copies.get(&it.target)));
         let joiner = self.chains[&chain.id].joiner.map(|it| it.member.target);
         let is_older = |target: &&TargetId| {
@@ -245,6 +250,7 @@ impl TableRebuild {
                 && chain.holders().all(|it| it.target != **target)
                 && !chain.is_unreconciled(**target)
                 && joiner != Some(**target)
+                && !later_members.contains(target)
         };
         for target in Vec::from_iter(chain.former.iter().filter(is_older).copied()) {
             // Where the chain resumed is unknown, so every version of the copy may be one that it lacks.
