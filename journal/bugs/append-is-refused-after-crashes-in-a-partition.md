@@ -9,6 +9,7 @@ A freeze of the serving process for 8 to 9 s shows it too, with no crash or part
 
 So does an append that waits behind another call through such a freeze: in 4 of 30 runs on a busy machine, 3 of them at `59ebed6e`. In each of those, the mount found a meta server that no longer led.
 
+Chaos with seed 707506, on four overloaded cores, showed it with no partition. The serving process crashed three times in 4 s while a storage server was down, and no successor caught up before the first one's lease ended.
 [Its case after an upgrade](handover-cut-the-supervisors-deadline.md) is fixed.
 
 **Found by.** Chaos, the races, the regression tests, and for the freeze an outside test of the core.

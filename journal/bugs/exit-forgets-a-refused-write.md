@@ -13,5 +13,6 @@ The package instead calls `Client::shutdown`, which saves the writes and closes 
 **Fix.** Once a client that is ending has saved its writes, it reports the refusal of each open handle (`flush_before_end` in `client/src/client.rs`). That also covers a native handler of SIGTERM, and a mount that is stopped.
 
 **Cost.** One call to meta for each such handle. A job that survives its native handler must write the refused bytes or cut them off, as after a `close`.
+While meta is down, such an exit waits for it, as `close` does, and so does a mount's SIGTERM. A job's SIGTERM then takes 20 s.
 
 **Test.** `test_a_refused_save_is_not_published_after_its_job_has_ended` in `testing/regressions/test_unclosed_saves.py`.

@@ -3,6 +3,7 @@
 **Status:** partly fixed. **Kind:** broken promise. **Area:** writes, locks and syncs.
 
 **How it showed.** A host died with unsynced writes to a file. Another host's `fsync`, `rename` or `link` of that file gave `EIO`, although only a host that has itself failed should see errors.
+The outside check of the promises got it from 10 calls on 4 files in which no byte was missing. One host had been frozen half a second after its write, and the refused `link` made that intact file unreadable.
 
 **Found by.** Not recorded. It was found while the other bugs were being fixed.
 

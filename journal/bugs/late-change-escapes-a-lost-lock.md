@@ -15,6 +15,7 @@ Every unlock, and every close or release that drops a lock, waits for the writes
 Keeping the dead process's locks until its other handles are released was the first idea. It misses a parent's lock, and a forked child can keep those handles for ever.
 
 **Cost.** During an outage of the lock's volume, a holder's `msync` in another volume waits. So do other hosts' calls on a file to which it has unsent stores, until the holder reaches that volume again.
+An unlock that waits for an exited thread's write cannot be killed. On three cores, `flock` and `close` went from 0.61 to 0.74 ms to 0.77 to 0.92 ms, and beside 16 synchronous writers from 4.1 to 6.6 ms to 6.7 to 9.0 ms.
 While such a write waits for its chain, so do all unlocks on that mount, since nothing says which lock guarded it. Not even SIGKILL ends their wait. It is not cancelled, because its process may have outlived the thread.
 An unlock reads the `status` of each thread that has a write in flight.
 

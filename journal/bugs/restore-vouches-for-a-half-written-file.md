@@ -15,6 +15,7 @@ No leader takes part in a backup `--from-store`, and storing the list all the ti
 Our first version of this also listed a file that had been truncated before the backup, because its chunk keeps the cut bytes until the next write. Such a chunk now counts only if it has been trimmed since. Nor do the chunks of a later era count: no descriptor can write after a restore.
 
 **Cost.** A log that one host was writing is reported too, until `sync FILE`. The rename of a directory above a log fails only once.
+A host that died before a meta failover has missed it too. For the hour that its session lasts, backups then lack a whole list, so a restore reports every file that has grown.
 With `--from-store`, a file that was opened after the backup and extended is reported too, and a log counts as a save: its directory cannot be renamed until `sync FILE`.
 
 **Test.** In `testing/regressions/test_restored_tails.py`: `test_a_file_that_its_writer_finished_after_the_backup_does_not_sync_cleanly_while_short`, `test_a_half_written_file_that_was_read_before_the_backup_does_not_sync_cleanly` and `test_a_file_that_two_hosts_had_half_written_fails_its_sync_unless_they_only_append`.

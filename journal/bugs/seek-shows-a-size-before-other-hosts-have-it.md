@@ -12,6 +12,7 @@
 It breaks the pin after 2 ms if the call is still waiting for meta, because two seeking hosts could otherwise hold up each other's rounds. The call then pins the new size.
 
 **Cost.** Appends pay nothing unless a host seeks. An `lseek` that a raise has overtaken makes one more call to meta.
+A seeker that is short of processor time delays them: two at nice 19, on three busy cores, cut a log's appends from 396 to 476 a second to 215 to 281, in three runs each.
 Four hosts appended while a fifth sought in a loop, in three alternating runs of test builds on three cores of a busy machine. They made 266, 355 and 314 appends a second before, and 287, 420 and 463 after, which is within the noise.
 The sixth host's kernel lacked the size after 73 of 4,234 calls before, and after none of 3,767 with the fix.
 

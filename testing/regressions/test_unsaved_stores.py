@@ -266,6 +266,17 @@ def test_a_dead_reader_of_a_padded_shard_leaves_snapshots_complete(lab: Lab) -> 
     expect(taken.status == 0, f"the command gives {taken}")
 
 
+@known_issue("reader-of-zeros-counts-as-storing")
+def test_a_dead_host_that_only_called_sendfile_fails_no_rename(lab: Lab) -> None:
+    lab.up()
+    write_file(shard := lab.path(1, "shard"), b"t" * PAGE)
+    assert os.sendfile(os.pipe()[1], opened(lab.path(0, "shard")), 0, 8) == 8
+    lab.kill("mount-0")
+    expect(
+        (outcome := attempt(os.rename, shard, lab.path(1, "final"))) is None, f"the rename gives {outcome!r}"
+    )
+
+
 @known_issue("alternate-rows-passed-for-loads")
 def test_a_move_does_not_publish_a_file_without_a_dead_hosts_first_change_in_place(lab: Lab) -> None:
     lab.up()
