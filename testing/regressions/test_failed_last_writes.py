@@ -11,7 +11,7 @@ def open_drafts_and_lose_them(lab: Lab, starts: dict[str, bytes]) -> dict[str, i
     """Host 0 syncs the start of each draft, and then loses its leases. Returns its descriptors."""
     drafts = {}
     for name, start in starts.items():
-        lab.path(0, name).parent.mkdir(exist_ok=True)
+        lab.path(0, name).parent.mkdir(parents=True, exist_ok=True)
         drafts[name] = os.open(lab.path(0, name), os.O_WRONLY | os.O_CREAT)
         if start:
             os.write(drafts[name], start)
@@ -62,6 +62,14 @@ def test_a_save_whose_last_write_failed_after_a_pause_is_not_published(lab: Lab)
     expect(is_reported or read_file(lab.path(1, "synced")) == b"weights", "a sync vouches for the draft")
     lab.crash("mount-0")
     check(os.rename, "restarted")
+
+
+def test_each_directory_above_a_failed_save_stays_refused(lab: Lab) -> None:
+    lab.up(servers=1)
+    finalise(open_drafts_and_lose_them(lab, {"run/step/draft": b""})["run/step/draft"])
+    for name in ["run/step", "run"] * 2:
+        outcome = attempt(os.rename, lab.path(0, name), lab.path(0, f"{name}.done"))
+        expect(isinstance(outcome, OSError), f"{name} is published")
 
 
 def test_a_failed_last_write_spoils_no_later_save(lab: Lab) -> None:

@@ -27,7 +27,14 @@ impl State {
             return;
         }
         let (inode, errors) = (self.id, self.errors.counts());
-        let save = SavedLapsedSave { inode, errors, size, modified, stage: SaveStage::Lapsed };
+        let save = SavedLapsedSave {
+            inode,
+            errors,
+            size,
+            modified,
+            stage: SaveStage::Lapsed,
+            refused_directories: Vec::new(),
+        };
         let saved = Saved::insert(&self.records.table, save);
         warn_if_unsaved(saved.map(|saved| self.lapsed_save = Some(Box::new(saved))));
     }
@@ -38,7 +45,7 @@ impl State {
             save.stage == SaveStage::Lapsed && file.was_first_failed_after(&save.errors, self)
         });
         if is_meant && !file.is_appender() && !file.has_seen_dropped_writes(self) {
-            self.advance_save(SaveStage::Failed);
+            self.edit_save(|save| save.stage = SaveStage::Failed);
         }
     }
 
@@ -48,16 +55,16 @@ impl State {
 
     /// Whether a rename or a link has failed for it, so that a program may be about to copy the file instead.
     pub fn has_refused_save(&self) -> bool {
-        matches!(self.save_stage(), Some(SaveStage::Refused { .. }))
+        self.save_stage() == Some(SaveStage::Refused)
     }
 
     fn save_stage(&self) -> Option<SaveStage> {
         self.lapsed_save.as_ref().map(|save| save.stage)
     }
 
-    fn advance_save(&mut self, stage: SaveStage) {
+    fn edit_save(&mut self, edit: impl FnOnce(&mut SavedLapsedSave)) {
         if let Some(save) = &mut self.lapsed_save {
-            warn_if_unsaved(save.update(|save| save.stage = stage));
+            warn_if_unsaved(save.update(edit));
         }
     }
 
@@ -90,9 +97,8 @@ impl Core {
     pub fn refuse_failed_save(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut Guard<'_>) -> Result<()> {
         if !self.is_failed_save(inode, state)? {
             return Ok(());
-        } else if !state.has_refused_save() {
-            state.advance_save(SaveStage::Refused { moved: inode.id });
         }
+        state.edit_save(|save| save.stage = SaveStage::Refused);
         Err(refusal())
     }
 
@@ -102,18 +108,23 @@ impl Core {
         directory: &Inode,
         inodes: &[Arc<Inode>],
     ) -> Result<()> {
-        let (refused, mut outcome) = (SaveStage::Refused { moved: directory.id }, Ok(()));
+        let was_refused = |save: &SavedLapsedSave| save.refused_directories.contains(&directory.id);
+        let refuse = |save: &mut SavedLapsedSave| {
+            save.stage = SaveStage::Refused;
+            save.refused_directories.push(directory.id);
+        };
+        let mut outcome = Ok(());
         for inode in inodes {
             if !self.is_failed_save(inode, &mut inode.state.lock())? {
                 continue;
             }
-            if inode.state.lock().save_stage() != Some(refused) {
+            if !inode.state.lock().lapsed_save.as_ref().is_some_and(|save| was_refused(save)) {
                 // Another file's loss must not be taken for this one's.
                 check_losses(directory, &[])?;
                 match check_losses(directory, &[inode.id]) {
                     Ok(()) => continue,
                     Err(error) if error.is(meta::Error::DroppedWrites) => {
-                        inode.state.lock().advance_save(refused)
+                        inode.state.lock().edit_save(refuse)
                     }
                     Err(error) => return Err(error),
                 }

@@ -134,6 +134,8 @@ pub(crate) struct SavedLapsedSave {
     pub size: u64,
     pub modified: catena_wire::meta::Timestamp,
     pub stage: SaveStage,
+    /// The directories above it whose rename has been refused. Meta names each only once.
+    pub refused_directories: Vec<InodeId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -142,9 +144,7 @@ pub(crate) enum SaveStage {
     /// A write has failed since.
     Failed,
     /// So has the rename or link of the file, or of a directory above it.
-    Refused {
-        moved: InodeId,
-    },
+    Refused,
 }
 
 /// One fact about one lock holder. A file may have more locks than would fit in a single record.
@@ -458,9 +458,16 @@ mod tests {
         check(SavedLostLock { handle: 7, was_exclusive: true }, Kind(76), &[0, 7, 1]);
         check(SavedOpen { handle: 7, request: 8 }, Kind(77), &[0, 7, 8]);
         check(SavedOvertaken { inode, handle: 7 }, Kind(171), &[0, 9, 7]);
-        let (modified, stage) = (Default::default(), SaveStage::Refused { moved: inode });
-        let save = SavedLapsedSave { inode, errors: ErrorCounts::default(), size: 7, modified, stage };
-        check(save, Kind(203), &[0, 9, 0, 0, 0, 7, 0, 0, 2, 9]);
+        let (modified, stage) = (Default::default(), SaveStage::Refused);
+        let save = SavedLapsedSave {
+            inode,
+            errors: ErrorCounts::default(),
+            size: 7,
+            modified,
+            stage,
+            refused_directories: vec![inode],
+        };
+        check(save, Kind(203), &[0, 9, 0, 0, 0, 7, 0, 0, 2, 1, 9]);
         check(SavedWriteBacks(inode), Kind(93), &[0, 9]);
         check(SavedMapping { inode, users: vec![7, 8] }, Kind(85), &[0, 9, 2, 7, 8]);
         let addresses = vec![([10, 0, 0, 1], 80).into()];
