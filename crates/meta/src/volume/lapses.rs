@@ -63,7 +63,7 @@ impl Volume {
                 let is_at_risk = || {
                     self.may_have_unsynced_writes(file, writer)
                         || self.tree.proposals.contains_key(&file)
-                        || self.has_mappers(file)
+                        || self.tree.mappers.contains_key(&(file, writer))
                 };
                 writer != caller && !self.is_heard(writer) && (is_deleted || !is_at_risk())
             };
