@@ -135,7 +135,8 @@ pub fn read<'py>(
     };
     detached(python, |interrupt| {
         let began = Moment::now();
-        let outcome = in_parallel(&mut parts, threads, interrupt, fill).and_then(|()| confirm_ends(&mut parts, fill));
+        let outcome =
+            in_parallel(&mut parts, threads, interrupt, fill).and_then(|()| confirm_ends(&mut parts, fill));
         for of_backend in parts.chunk_by(|one, next| Arc::ptr_eq(&one.file.backend, &next.file.backend)) {
             of_backend[0].file.backend.note_if_outdated(began);
         }
