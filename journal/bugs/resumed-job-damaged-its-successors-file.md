@@ -22,7 +22,7 @@ It waits until each such writer is heard or has expired. The limit to appends ha
 A recall in place of the wait would hold up the file's other writers.
 
 **Cost.** A `chmod` or a rename during the pause fails the descriptors, as it did in 0.4.0, and so does the rename of a directory above. Such a rename or removal can wait 8.5 s for a silent writer, even if that has no lease on the name.
-A paused job whose directory is moved loses its unsynced stores to a mapping, and its `msync` fails. At first the removal of another hard link dropped them too, which an outside test found. `testing/regressions/test_moves_beside_paused_stores.py` has both cases.
+A paused job whose directory is moved loses its unsynced stores to a mapping, and its `msync` fails. At first the removal of another hard link dropped them too, which an outside test found. `testing/regressions/test_moves_beside_paused_stores.py` has both cases. A review then found that any host's mapping kept the silent writer's lease, and now only its own does.
 While a silent host has or had write leases, for up to an hour, a directory's rename walks its tree in steps, as it does while any file has unsynced writes.
 
 **Limits.** As in 0.4.0, a host that had no write lease is not stopped, and on a mount appends go on after their one error. A log with unsynced lines keeps its lease when its directory moves, since taking it would lose them.

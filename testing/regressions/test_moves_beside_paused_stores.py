@@ -33,3 +33,17 @@ def test_a_paused_job_whose_directory_is_moved_aside_is_told_that_its_stores_are
             os.rename(lab.path(1, "job"), lab.path(1, "old"))
 
     expect(isinstance(sync_after(lab, move_aside), OSError), "the job goes on in the file that has moved")
+
+
+def test_another_hosts_mapping_does_not_let_a_paused_writer_go_on_in_a_moved_file(lab: Lab) -> None:
+    lab.up()
+    lab.path(1, "job").mkdir()
+    write_file(lab.path(1, "job/draft"), b"old")
+    Mapping(os.open(lab.path(1, "job/draft"), os.O_RDWR), PAGE).load(0, 1)
+    draft = os.open(lab.path(0, "job/draft"), os.O_WRONLY)
+    os.write(draft, b"new")
+    os.fsync(draft)
+    pause_during(lab, lambda: os.rename(lab.path(1, "job"), lab.path(1, "old")))
+    expect(
+        isinstance(attempt(os.write, draft, b"more"), OSError), "the job goes on in the file that has moved"
+    )
