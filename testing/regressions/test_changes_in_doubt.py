@@ -125,7 +125,8 @@ def test_a_fenced_write_that_only_the_trusted_copy_had_staged_never_lands(
     if since == "written":
         lab.do("start", "mount-0")
         diverge(lab, "tree/file")
-        bring_back_diverged(lab, "tree/file", *rest, has_proof=outage == "kill")
+        # A drive records a commit a little after the write, so even a kill can leave the fence only staged.
+        bring_back_diverged(lab, "tree/file", *rest, has_proof=False)
         wait_until(lambda: lab.admin("lost-writes", "--merge", check=False).status == 0, "the merge begins")
     else:
         lab.each("start", *rest)
