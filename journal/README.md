@@ -261,6 +261,7 @@ that earlier entries use. These recur everywhere:
 | [Unreleased work](unreleased-work.md) | The commit that holds the features and speed work which were set aside |
 | [The outside check](outside-checks.md) | Its totals and breaches while the bugs were being fixed |
 | [The outside check of 0.4.0](outside-checks-of-0-4.md) | Two runs found one new bug, a free lock that was refused, and no stale read or lost synced write. |
+| [The outside check of 0.5.0](outside-check-of-0-5.md) | Its totals and breaches, the older reproductions, and the packages |
 | [An `EIO` under starvation](eio-under-starvation.md) | Tracing a test that failed once to its likely cause |
 | [The test harnesses](harnesses.md) | Keeping test tools out of the production binary |
 | [The test pool](test-pool.md) | Building first, and giving each test cores of its own |

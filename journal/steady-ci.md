@@ -216,3 +216,16 @@ These have not been traced:
 A full run failed with seed 1. A host began a plain write 93 ms after chaos had begun to kill everything. Another thread of that host read its bytes, and the mount was killed before the write returned. After the restart, the file had the previous write.
 The checker already lets a lost host's unsynced write vanish if no other host has seen it, but only once that write has returned, or if just the serving process crashed. A write that never returns is promised no more than that. Other hosts had the file open for writing, so this one would have been durable had it returned. We took it to be still in its host's buffer, because no other host was writing, and both of its chunks went back together.
 Such a write may now vanish too. One with `O_SYNC` or `O_DSYNC` still may not, nor one that another host has seen.
+
+## A kill that left no proof of a commit
+
+A full run waited in vain for a chain to count as having lost writes. The test had killed two drives 0.1 s after a fence, and drives record commits lazily, so both showed it only as staged. The manager kept their copies all the same.
+The test now accepts either reason for keeping them, as it already did after a power cut.
+
+## Chaos on the debug build
+
+With the debug build on three or four shared cores, chaos failed in 5 of about 20 runs. The release build then passed 14 of 14, seven each before and after that day's fixes, with one of the failing seeds and with only upgrades, crashes and kills.
+
+- Two appends gave `EINTR` after three crashes in a row, [a known issue](bugs/append-is-refused-after-crashes-in-a-partition.md). In one, by reading, the successor had inflated the size because the log's writer was dead.
+- Two upgrades were refused because calls took seconds, and never all ended at once. The mounts served on.
+- One supervisor [took 16 s to see a crash](bugs/some-hangs-were-never-traced.md).
